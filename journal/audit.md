@@ -213,7 +213,7 @@ By someone who wrote none of the code, nor the earlier audits. The eleven scenes
   of two `sleep`s started in the same way, the stopped one died and the other did not. In sessions of their own both lived, so nodes now have one each.
   The earlier failure also took a node that had been frozen, and left no trace in the kernel's log. Its status is lost, so that it was the same is only very likely.
 - **A14. A read waits behind 64 writers.** With a transaction open and 60 writers waiting, a read took 2 ms. With 70 it took 4.6 s, until the transaction had been
-  evicted for idling. The limit used to be 512. It gives no wrong answer, and is now a [known gap](../docs/guarantees.md#known-gaps).
+  evicted for idling. The limit used to be 512. It gives no wrong answer, and is now a [known gap](../docs/internals/promises.md#known-gaps).
 
 Reading found nothing wrong in the trust that segments state, a drain's seal from memory, packs that leave records behind, the sweep, the early creation marker,
 the places of windows, rooms and lines, or the gathering of HTTP/2's writes.

@@ -25,5 +25,5 @@ and never swaps a record that a node has claimed. A drill therefore costs a copy
 
 ## A drill under load
 
-Four writers counted upwards, a row at a time, beside the load of [the timed run](../docs/performance.md#commands-on-a-whole-fleet). They had been told of 251 to 255 rows when the second backup began.
+Four writers counted upwards, a row at a time, beside the load of [the timed run](figures-of-formats-3-to-5.md#commands-on-a-whole-fleet). They had been told of 251 to 255 rows when the second backup began.
 A node that was started on that backup, beside the live fleet, showed 281 to 289 rows with no gap, and `verify --quick` passed.

@@ -4,7 +4,7 @@
 The log had whatever writes were left, so one tenant's creations halved everyone's pace. A semaphore of 128 held a node with idle threads to about 300 creations a second.
 And the limits on the log's tail were too high for a narrow link, so three nodes killed at once on 5 MB/s broke P5.
 
-[docs/scheduler.md](../docs/scheduler.md#the-bucket) has the design: two token buckets with AIMD, one congestion window, and a fair queue for each priority.
+[docs/internals/scheduler.md](../docs/internals/scheduler.md#the-bucket) has the design: two token buckets with AIMD, one congestion window, and a fair queue for each priority.
 
 ## Choices
 

@@ -2,7 +2,7 @@
 
 Each bug that a test found after its code was written: how it was found, why earlier tests missed it, and its fix.
 A seed is that of the simulator at the time; any change to the node changes what a seed does, so most also have a scenario
-in `crates/sim/tests/scenarios`.
+in `testing/sim/tests/scenarios`.
 
 ## One firewalled node sealed the whole fleet
 

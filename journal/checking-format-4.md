@@ -60,7 +60,7 @@ A virtual machine's memory must all be touched first. With 96 GB of 128 touched,
 
 ## Whole workloads at `87760e33`
 
-Guided release builds on an AMD EPYC of 32 cores. `peak` had the machine alone. The others ran side by side, and the host was busy during the overloads. [The manual](../docs/performance.md#the-latest-runs) has most figures.
+Guided release builds on an AMD EPYC of 32 cores. `peak` had the machine alone. The others ran side by side, and the host was busy during the overloads. [The manual](figures-of-formats-3-to-5.md#the-latest-runs) has most figures.
 
 | `steady`, shortened, on 8 cores, seeds 101 to 103 | `87760e33` | `d96828e8` |
 |---|---|---|

@@ -88,7 +88,7 @@ With the patch, 1,600 seeds of [the fuzzer](#the-fuzzer) passed with freed memor
 | Leak the connection | Unbounded, at the will of a read-only token. |
 | Finalize the statements that are left | Each belongs to a virtual table, which finalizes it again as the cycle unwinds: a double free, by my reading of the source. |
 | Forbid the cycle | The authorizer does not say which tables are virtual, and a view between them can be redefined. |
-| **Free the connection's memory, and never call `sqlite3_close`** | Built (`vfs/arena.rs`). Each block is linked into its connection's ring, for 16 more bytes. |
+| **Free the connection's memory, and never call `sqlite3_close`** | Built (`fiber/arena.rs`). Each block is linked into its connection's ring, for 16 more bytes. |
 
 The first two rows of the first table differ by the arena and the rule together: no CPU that can be measured. `tests/closing.rs` counts every byte of the process, and finds none left behind.
 
@@ -104,7 +104,7 @@ The first two rows of the first table differ by the arena and the rule together:
 
 ## The fuzzer
 
-In `engine/tests/engine/hostile.rs`, two neighbours, a reader and a writer that never commits draw from [a grammar](../crates/oracle/src/hostile.grammar), with requests
+In `engine/tests/engine/hostile.rs`, two neighbours, a reader and a writer that never commits draw from [a grammar](../testing/oracle/src/hostile.grammar), with requests
 dropped half-way, allocations refused and virtual tables damaged, while the victim is held against stock SQLite. On `9353c57` it meets the failed assertion within a second.
 With only that fixed (`695eff8`), 38 of 100 seeds fail: 16 by a CHECK or a foreign key that was switched off, 3 by the failed `ALTER TABLE` and 19 by LIKE.
 Its first version found only the last of these. Attackers had to send the victim's very statements, and the victim had to look after each attack. It does not nest deeply enough to find the stack overflow.

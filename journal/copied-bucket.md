@@ -12,7 +12,7 @@ Calls were not the only way in: news of a term goes into a roster on a peer's wo
 | Check once for each connection | A relay joins two connections, and the simulator, which has none, would not run the check. |
 | Check only the sender's term | A copy holds every live term, so its node would accept whatever was meant for a dead node whose address it has. |
 | A marker object for each process | A new kind of object, and a newcomer would read one for each peer besides the terms that it reads already. |
-| **An envelope with both terms, on every message** | [The design](../docs/design.md#a-fleet-is-one-bucket) has the argument. |
+| **An envelope with both terms, on every message** | [The design](../docs/internals/design.md#a-fleet-is-one-bucket) has the argument. |
 
 Two choices made it small. A node without a term writes its next term's record early, so there is one kind of name and one check. And a stranger's address counts as
 one where nothing listens, so the copy needs no path of its own: it recovers as any fleet does after a power cut.

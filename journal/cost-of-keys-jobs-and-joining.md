@@ -5,7 +5,7 @@ This compares `76f49bab` (before) with `d13bee2e` (after), each with its default
 ## Method
 
 As for [admission and the checks](cost-of-admission-and-checks.md): one virtual machine (32 cores of an AMD EPYC, 128 GiB) that ran nothing else, on a shared host.
-Each commit ran three times under its own lab, alternately, beginning with `76f49bab`. Seed 1, no warm-up run, none left out. crates/lab and the workloads are the same in both.
+Each commit ran three times under its own lab, alternately, beginning with `76f49bab`. Seed 1, no warm-up run, none left out. testing/lab and the workloads are the same in both.
 
     cargo build --workspace --profile quick --locked
     sed 's/^stored = 18_500/stored = 4_300/' workloads/steady.toml > /tmp/steady.toml

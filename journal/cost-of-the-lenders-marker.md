@@ -6,7 +6,7 @@ One of them, `992e430f`, makes each creation and fork read the [lender's marker]
 ## Method
 
 As for [keys, jobs and joining](cost-of-keys-jobs-and-joining.md): one virtual machine (32 cores of an AMD EPYC, 128 GiB) that ran nothing else, on a shared host.
-Each commit ran three times under its own lab, alternately, beginning with `0629eded`. Seed 1, no warm-up run, none left out. crates/lab and the workloads are the same in both.
+Each commit ran three times under its own lab, alternately, beginning with `0629eded`. Seed 1, no warm-up run, none left out. testing/lab and the workloads are the same in both.
 
     cargo build --workspace --profile quick --locked
     sed 's/^stored = 18_500/stored = 4_300/' workloads/steady.toml > /tmp/steady.toml

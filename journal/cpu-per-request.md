@@ -224,3 +224,5 @@ one run of each side, and 2% is noise.
 By the profile, with callees, so that the shares overlap: SQL and its reply 26% (reading pages 7%), the kernel 15%, the background runtime 15%, zstd 10%,
 peer connections 8%, publishing 7%, the allocator 6%, the bucket's client 5%, parsing 4%; spawning, timers, cancellation and the round 1 to 2% each.
 A thread that has rested begins cold, which is probably why fewer threads cost less. No step that we know of reaches 200 µs with clients that go to any node.
+
+Our own clients now go to a database's home by default whenever they have several URLs. That was not timed again.

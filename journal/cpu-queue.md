@@ -1,6 +1,6 @@
 # One queue for CPU
 
-[docs/scheduler.md](../docs/scheduler.md#cpu) says how it works. It replaces the design in [overload](overload.md), which is whole in `eba8a39`.
+[docs/internals/scheduler.md](../docs/internals/scheduler.md#cpu) says how it works. It replaces the design in [overload](overload.md), which is whole in `eba8a39`.
 Figures are from virtual machines of 8 cores, one run each unless more are given.
 
 ## The problem

@@ -21,7 +21,7 @@ So a `BEGIN`, a savepoint, a TEMP table or a setting was reported as done and wa
 | Fail whatever leaves state | Breaks a read in a transaction, and a script with a scratch table. |
 | **Fail what no later statement has used** | Chosen: `stream/leftovers.rs`. |
 
-The authorizer says what a statement uses (`sql/usage.rs`), and each setting names the statements that it applies to. A TEMP table that hides a permanent one fails even if it was used, since
+The authorizer says what a statement uses (`context/usage.rs`), and each setting names the statements that it applies to. A TEMP table that hides a permanent one fails even if it was used, since
 the client's next `DELETE` for it would reach the permanent table. A transaction or setting that was used is dropped silently, because a correct one-shot script sends the same bytes.
 
 A wrong guess: that a read with no schema's name is rare enough to count as a read of TEMP. SQLite asks that way for every table in a `FROM`, so the request now remembers its TEMP names.

@@ -81,7 +81,7 @@ Built with `quick`, each run alone on a virtual machine of 8 cores. `8c12a5b` st
 | `dense`: µs of CPU a request; largest node, MB | 329 to 339; about 1,500 | 374 to 387; about 1,950 |
 
 `peak` nearly fills that machine, and the collapse came while it was short of CPU. `99936b3` came later, and brought the wakes' p99 back to 753 ms in an eighth of `peak` with an eighth of the bucket's limits.
-That slice never showed the rise in commit p99, and [later runs](../docs/performance.md#the-latest-runs) at the full size had less of it.
+That slice never showed the rise in commit p99, and [later runs](figures-of-formats-3-to-5.md#the-latest-runs) at the full size had less of it.
 
 A third run of `neighbours` failed because the machine's scratch space, which held the bucket, filled up. [The CPU's journal](cpu-queue.md) has the runs at three times capacity.
 

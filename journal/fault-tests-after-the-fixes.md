@@ -218,7 +218,7 @@ Each was run once. None showed a lost write or a wrong answer. The four checks r
 **Seed 9813 broke P5, and the check let it pass.** A node was cut off from the bucket from second 35.0 to 57.3. From 39.0 to 51.6 the whole bucket lost three replies in ten, and at 54.8 another node was killed.
 The first node was not sealed, and did not hand over. Six of its databases took no write for 23 s, until the cut had healed, while the rest of the fleet went on committing.
 The check counted 19.0 s, since it starts P5's clock again at any fault of the whole bucket. The promise gives no such time.
-The likely cause is that lost replies fail the peers' [trials](../docs/design.md#gray-failures) too, which excuses the node that is cut off. That has not been confirmed, and it is not fixed.
+The likely cause is that lost replies fail the peers' [trials](../docs/internals/design.md#gray-failures) too, which excuses the node that is cut off. That has not been confirmed, and it is not fixed.
 
 It can be repeated. These runs had the same load (seed 9815, 80 s) and one node cut off from the bucket for 40 s. A first start of them was stopped within seconds, since its faults were mistimed.
 

@@ -17,7 +17,7 @@ Six wishes each change what is stored. One at a time they would be six upgrades,
 | Many ranges of keys, and quick listings | Each kind of object has its own prefix, and a listing reads every record |
 
 What stays: one record for each database, changed only by compare-and-swap; the hot pages in it; the log, its seal and its packs; GC intents;
-the creation marker; and all of [the rules](../docs/design.md#the-rules).
+the creation marker; and all of [the rules](../docs/internals/design.md#the-rules).
 
 ## Words
 

@@ -3,7 +3,7 @@
 **Problem.** Damage must give an error, never a panic, a huge allocation or a wrong answer. Flipping bits shows only that
 the checksums work, and the code behind them had never seen a bad value.
 
-**Choice.** `cargo fuzz` follows coverage, but needs a nightly compiler and would not be part of every test run. So `crates/fuzz`
+**Choice.** `cargo fuzz` follows coverage, but needs a nightly compiler and would not be part of every test run. So `testing/fuzz`
 mutates blindly on stable, and makes up for it with structure. The two were not compared.
 
 - Originals come from a real node, which fills a bucket and dies.

@@ -12,7 +12,7 @@ Both have one cause: what one node read at one moment was taken for a verdict on
 
 ## Taking a loss back
 
-A successor or a sweeper reads the lost slots again. [The design](../docs/design.md#lost-segments) has the safety argument. Two other ways were thought through and not built:
+A successor or a sweeper reads the lost slots again. [The design](../docs/internals/damage.md#lost-segments) has the safety argument. Two other ways were thought through and not built:
 
 - **Seal the whole term again.** It needs no new decisions, but it forgets what the first sealer saw. A damaged segment that somebody had since deleted, or overwritten from
   an old backup, would look like a free slot and get a seal. If no later segment named it, its commits would be gone without an error. So a loss now keeps the object's version, and only that version is sealed.

@@ -2,7 +2,7 @@
 
 The [first audit](audit.md) kills, freezes and cuts off. Each of its faults is total, so every detector sees it. This one, by someone who wrote none of
 Roost, asks what happens when only some requests fail, for longer than a failover may take. It is `tests/audit/gray.py`, and
-[guarantees.md](../docs/guarantees.md#gray-failures) says how to run it.
+[guarantees.md](../docs/internals/promises.md#the-audit) says how to run it.
 
 ## How it is made
 

@@ -112,3 +112,11 @@ Writing to sockets took 13%, since each database has its own, and parsing twice 
 ## Its size
 
 The path, [counted as before](one-way-in.md#the-baseline), went from 16,509 lines to 16,524. It had 13,795 at `d96828e8`.
+
+## A crash of the compiler
+
+With timers, the index and wills in it, `node` and `roost` no longer compiled under the profile of `f6cdc3c8`. LLVM 22.1 stopped in `SwitchInstProfUpdateWrapper::init`, which means that a switch had more or fewer weights than arms.
+We did not find the function, and there was no time to train again. Those two crates are now built unguided. Much of `node` has changed since the training, but what this costs was not measured.
+
+We had blamed the profile's age, wrongly: rustc crashed on the same two crates with a profile made from the very same code. So they stay unguided.
+Since an edit might bring the crash to another crate, the wrapper now compiles any crate on which rustc dies once more, without the profile. A crash while the whole program is optimized at the link would still fail the build.

@@ -4,7 +4,7 @@
 
 P6 says that nothing a tenant sends can change another's answers, end a node, or get a neighbour refused. Its tests were written by
 those who wrote its mechanisms, and most run inside the engine. This audit was written by someone who had written neither, and looks at
-real processes as a client does. `tests/audit/hostile.py` is what it left; [guarantees.md](../docs/guarantees.md#a-hostile-tenant) says how to run it.
+real processes as a client does. `tests/audit/hostile.py` is what it left; [guarantees.md](../docs/internals/promises.md#the-audit) says how to run it.
 
 | promised | tried by |
 |---|---|
@@ -31,7 +31,7 @@ allocated. Their clients got 504 after 20 s.
 Every node knew of the hold, and closed its connection all the same. Such connections are now abandoned, and the scene ends one node.
 
 **Quarantine blames whoever runs a trap, not whoever laid it.** A token for one database can replace a table by a view that crashes. After two ordinary
-queries there, the application's own token is held on every database. This is among the [known gaps](../docs/guarantees.md#known-gaps).
+queries there, the application's own token is held on every database. This is among the [known gaps](../docs/internals/promises.md#known-gaps).
 
 Smaller: a schema too large to load could be committed, after which its database answered only 429. HTTP/2 pings with no token
 each logged a warning, until that library's warnings were switched off. A request that was forwarded goes on after its client has gone, until its own 20 s are up.

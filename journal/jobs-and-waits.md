@@ -32,4 +32,19 @@ The first version took any other error there for the script's own. So a second r
 The router already carries a call across a failover, and the reply passes the output gate. The call does not count as a use while it is held, so it delays no handover or drain.
 An owner of an earlier build ignores the new field and answers at once, and is then asked twice a second.
 
+## A tail
+
+A wait and then a read showed a row 268 ms after it was written, on `cloud`: the commit, the description's own gate, and a witness for the read.
+
+| design | why not, or why |
+|---|---|
+| The owner holds the pipeline itself | A second kind of held call, with a body at both ends. A crowd would share nothing, and an owner of `aa27ec44` would run it at once. |
+| A wait, and then a default read | The read waits for a second witness, and for commits that are not durable yet. |
+| **A wait, and then a quick read whose `txid` is checked** | The wait's witness shows that its `txid` is fresh. Any durable state that has that transaction is fresh too, so no clock is trusted. A read that names an older one is made again as a default read. |
+
+A tail's wait asks only for the last durable transaction. A description names the newest, so under a stream of commits it would wait for one more each time.
+For a name with no database the home holds the call until that name is opened there, and the record is read again every 8 s.
+
+## Sleepers
+
 Leaving a sleeper asleep would save memory. But a node other than its home can wake it, and the waiter would learn of that only by reading the record again.

@@ -20,9 +20,10 @@
   has one trouble for 45 to 150 s in a calm fleet. If that is one node's, every write through a healthy node must succeed within 20 s. If it is the whole bucket's,
   nobody may be sealed, then or in the 30 s afterwards. A hostile tenant must cause neither a wait nor a seal. In the fourth kind a node dies under up to 80 MB of
   commits on a link of 3 to 30 MB/s, and the small databases keep their 20 s. The same faults are in the storm too, where safety is checked.
+  With `--splits` too, the trouble is that every link between nodes is cut. Those runs have seeds of their own, so that they take none from a node that cannot dial.
 - **Hostile SQL is a fixed corpus**: pragmas in disguise, failing changes of schema, tables that read each other, and queries that never end. A runaway costs real
   time, so such runs have a statement limit of 15 ms. Searching for new statements is left to the engine's fuzzer.
-- **Breaks are switches** (`crates/breaks`). A feature that the simulator always turned on would reach `roost` through Cargo's unification of features. A `--cfg` flag would not,
+- **Breaks are switches** (`testing/breaks`). A feature that the simulator always turned on would reach `roost` through Cargo's unification of features. A `--cfg` flag would not,
   but rebuilds every dependency. So the feature is one that no manifest asks for, and `roost` does not compile with it.
 
 ## What it found

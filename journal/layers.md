@@ -1,41 +1,31 @@
-# Standard names, and layers with no cycle
+# Which layers the code has, and which circles stay
 
-## The problem
+**The problem.** `cluster` held operators' rules and settings beside membership, and half of `frontend` moved whole databases. `protocol` held the memory ledger, which has locks and is no state machine.
+In `engine`, nearly every module used every other, and nothing tested their order.
 
-Nearly every function in `node` took `Shared`, a struct of 24 fields, or `Term`, which held a `Shared`. So any file could reach
-anything, and did: ten of the eighteen top-level modules formed one cycle. The log called the code that seals it, the seal called the code that
-claims, and a layer of pages could reach the roster. Nobody could read one part without the rest, and the scheduler was about to change most of them.
-
-The code also spoke a private language (*entity*, *proof*, *heir*, *estate*, *floor*, *errand*, *untidy*), so a reader who knew read leases or
-compaction could not recognise them.
-
-## Options
-
-| | for | against |
+| move | what had tied it | what it cost |
 |---|---|---|
-| A crate for each layer | The compiler forbids cycles | Every `pub(crate)` becomes public, and calls across crates are inlined only with LTO |
-| One context for each layer, each dereferencing to the one below | Hardly a line changes | `Deref` hides what a function can reach, which was the complaint |
-| A trait for each thing that a function needs | Each signature is exact | Dozens of traits with one implementation each |
-| **One plain struct for each layer, and a test that reads the imports** | Signatures say which layer is needed; no new concept | The test reads text, and the structs repeat a few handles (`tasks`, `store`) |
+| `policy` and `settings`, above `cluster` | One type in a peer's message, and `upgrade_fleet` | Nothing |
+| `transfers`, above `frontend` | They shared one struct | A second struct. A deletion stays in `frontend`, since a recount deletes a damaged ledger |
+| The crate `memory` | `Account`, which is now in `format` | Nothing |
+| `fiber`, below `vfs` | A fiber named the type of a compiled pattern | One allocation in a request that calls `REGEXP` |
+| `context`, below `vfs` and `sql` | Three files held both a connection's state and SQL that reads it | Nothing |
+| `pages`, below the streams | A waiter for the writer's turn evicts an idle stream, whose connection has a view of the pages | Four calls through a trait, made only by a waiter |
 
-## What had to turn round
+The last circle is real: a connection refers to the database that keeps it. A lock of its own for the streams would have cut it, but a commit changes history and streams in one step.
+So the state under the one lock ends in a field of a generic type, which `pages` sees as a trait object.
 
-Moving files removed most cycles. Five were real, and each was a lower layer calling a higher one.
+**A wrong guess.** We expected `engine` to need nothing else of `protocol`. Since leases and timers it applies their rules in the midst of a commit, as it does quarantine's.
+Moving those into `engine` would take pure decisions out of the crate that exists for them, so the dependency stays, and the map shows it.
 
-- **The log resigned its term** when the bucket contradicted it, which means sealing. Now it cancels a token, and the server's lifecycle resigns.
-- **A layer deleted itself** through the garbage collector when its last reader left. Now it is given a closure.
-- **Membership began sweeps.** Now the sweeper asks for each listing.
-- **A claim mends a sealed log**, and mending lived with the seal. Reading a log, whether one's own or a dead node's, is now all in `wal`.
-- **A term started the failure detector.** The lifecycle starts it.
+**What is left.** The files within `fiber` and within `vfs` still call each other, as SQLite's callbacks and the code that installs them must. No speed was measured before and after.
 
-The read lease and the rules for a database's record were conditions inside async functions. They are now `protocol::read_lease` and `protocol::ownership`.
-The steps of a claim, and the garbage collector's list, are still driven from `node`: they are a sequence of requests with few decisions between them.
+## A search for code to delete
 
-## What went wrong
+The product's `src/` has about 17,000 more lines than at `aa27ec44`, and the aim was none. Little of that can go with no change of behaviour.
 
-The renaming was done by script, and the compiler checks only half of such a change. The script also renamed the *string* `entities`, which is a prefix
-in the bucket, in the simulator's ledger, in its list of rare paths, and in the fault rules of the audit. The last would have failed silently: a rule
-that denies a prefix which does not exist injects nothing, and its scene passes. It was caught by reading every changed string.
-The bucket's keys keep their old names, so that stored data stays readable.
+- **Dead code.** The compiler does not report a public item that no other crate uses. So all the product's crates were checked once as modules of one binary. It found 20 unused places, and no unused field or variant.
+  Nine were the seeding of a bucket, 151 lines, now in `testing/layout`. The rest are methods of a few lines, nearly all called by tests.
+- **Copies.** Runs of six or more equal lines are nearly all the signatures of `Bucket` and `AsyncWrite`, in wrappers whose bodies differ. Logic that is written twice in other words would not show so.
 
-Older files in this journal were renamed too, so that one word has one meaning everywhere. The paths that they name may have moved.
+So a smaller product needs fewer mechanisms or fewer formats. The writer of format 4 can go after one release.

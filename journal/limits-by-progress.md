@@ -9,7 +9,7 @@ On a node that was cut off, [an export of under 1 MB](bugs/small_transfer_hangs.
 | Wait while the bucket answers the node at all | Heartbeats would keep a transfer alive for ever, if only its own keys hung. Not built. |
 | Watch the requests of the transfer's account | Chosen. The store already sees each answer, and each piece of a download. |
 
-`storage/store/headway.rs` keeps the times, and `frontend/files/stalls.rs` has the rules.
+`storage/store/headway.rs` keeps the times, and `transfers/stalls.rs` has the rules.
 
 **Reads** must first move within 20 s of the request's arrival. After that they may stand still for 20 s, and 2 s more for each MiB of the database, up to a minute.
 

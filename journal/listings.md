@@ -18,7 +18,7 @@ A listing asked for one page of keys after another, and read each record. At abo
 
 The price of the merge is that a small page in format 4 costs 64 listings too, each of a thousand keys, since the bucket's client sets no `max-keys`.
 
-`crates/lab/examples/seed_names.rs` wrote the records of empty databases to a `cloud` bucket, and one node with the `quick` profile listed them.
+`testing/lab/examples/seed_names.rs` wrote the records of empty databases to a `cloud` bucket, and one node with the `quick` profile listed them.
 **These ran on 20 shared cores with a load average of 90 to 180.** Every listing was checked for repeats, and each whole one for its count.
 
 | format, records | command | load average | time |

@@ -1,6 +1,6 @@
 # One ledger of memory
 
-[scheduler.md](../docs/scheduler.md#memory) says what it does. This is why.
+[scheduler.md](../docs/internals/scheduler.md#memory) says what it does. This is why.
 
 ## The problem
 
@@ -60,7 +60,7 @@ The generator is then far behind as well, and we have not found which gives way 
 |---|---|
 | **removed** | the API's four limits on bodies and two on replies; admission's two, in each of two places, and `Shares`; the node's two limits on commits and records, `Table::backlogged` and a database's halves of them; `MAX_SEATS`; the engine's memory for a database and a node, its held streams for a node, and its pool's slots for each of the two |
 | **kept** | one request's memory, a transaction's pages, a reply's size, a database's snapshots and held streams: they are part of what SQL is promised, on any node (the engine's `limits.rs`). 256 MiB of commits or records for a database, which bounds a successor's work and keeps a layer's counts in 32 bits. The transfers' turns, which share the disk and threads. The bound on HTTP/2 streams, now by memory |
-| **added** | the ledger and its threshold; push-out; the purge. `tuning/memory.rs` has 19 numbers, of which five are estimates of sizes |
+| **added** | the ledger and its threshold; push-out; the purge. `memory/src/tuning.rs` has 19 numbers, of which five are estimates of sizes |
 
 ## Left
 

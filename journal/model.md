@@ -1,7 +1,7 @@
 # Models of the protocol
 
 **Problem.** The simulator runs the real node, but samples its interleavings. A loss that needs six rare events in one
-order could outlast any campaign. `crates/model` visits every state of a small system instead, with `stateright`.
+order could outlast any campaign. `testing/model` visits every state of a small system instead, with `stateright`.
 
 **Result.** No model found a way to lose a commit, fork a history, answer a stale read or delete what is needed.
 One found that storage can leak; see below.

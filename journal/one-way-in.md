@@ -1,6 +1,6 @@
 # One way in
 
-**Status:** [three lanes](#three-lanes) have replaced the two windows and the shedder's places. [The sieve](#the-sieve) has given way to [using the HTTP/2 library directly](own-http2.md). Of [the design](#the-design), [holding without tasks](holding-at-the-door.md) is built, and grants are not.
+**Status:** [tickets](tickets.md) have since replaced the lanes. Before that, [three lanes](#three-lanes) have replaced the two windows and the shedder's places. [The sieve](#the-sieve) has given way to [using the HTTP/2 library directly](own-http2.md). Of [the design](#the-design), [holding without tasks](holding-at-the-door.md) is built, and grants are not.
 The list, the seven mechanisms and the simulator's figures describe the path before that.
 
 ## The problem
@@ -22,7 +22,7 @@ A queue is in bold where it first appears. Most of the constants are in `protoco
 | 4 | its token, path and headers | `api/authorize/request.rs` | | `MAX_KEY_BYTES` | 4xx |
 | 5 | memory for its head | `api/admit/admission.rs` | | `REQUEST_BYTES`, `MAX_REFUSED_HEADS` | 429, reset |
 | 6 | shedding | `node/frontend/door.rs` | | `FLOOD_PER_THREAD_S`, `FLOOD_MEMORY`, `PLACES_PER_THREAD`, `FEWEST_PLACES` | 429, reset |
-| 7 | its tenant's rate | `node/cluster/permits.rs` | **for a batch of permits** | `RATE_BURST`, `PERMITS_BATCH`, `PERMITS_ANSWER_LIMIT` | 429 |
+| 7 | its tenant's rate | `node/policy/permits.rs` | **for a batch of permits** | `RATE_BURST`, `PERMITS_BATCH`, `PERMITS_ANSWER_LIMIT` | 429 |
 | 8 | its body, and memory for that | `api/base/body.rs` | **the ledger's**, **`lookout`** | `BODY_TIMEOUT`, `MAX_BODY_BYTES`, `OWED_PATIENCE`, `UNCHARGED_WAITING_BODIES` | 408, 413, 429 |
 | 9 | fresh rules, and its token again | `api/route/routes.rs` | | `STALE_AFTER`, `ANSWER_LIMIT` | 401, 403 |
 | 10 | no long pause since it came; memory for its task | `node/frontend/mod.rs` | the ledger's | `pauses::LONG`, `REQUEST_BYTES` | 503, 429 |
@@ -93,7 +93,7 @@ done | awk '/^ *(pub[^ ]* )?const [A-Z][A-Z_0-9]*:/ { n++ } END { print NR, n }'
 
 Shedding is a state machine (`protocol/scheduler/shedding.rs`), and both `api` and the simulator's `Fleet::request` go in by `Node::begin_attempt`.
 That call does not pass points 1, 2, 4, 5, 7 to 9 or 31, and the simulator has its own threads and network for 3, 13 and 14.
-Its client waits `SURPLUS_HELD` for a refusal, as over HTTP/2. The scenarios are in `crates/sim/tests/scenarios/overload.rs`.
+Its client waits `SURPLUS_HELD` for a refusal, as over HTTP/2. The scenarios are in `testing/sim/tests/scenarios/overload.rs`.
 
 **A flood.** 22,500 clients of one database each give an attempt 3 s. This is the longest commit of a neighbour, where a round trip to the bucket takes 0.1 s:
 
@@ -129,7 +129,7 @@ Reading the old code for why it failed gave three causes, and none needed a new 
 2. Held calls went oldest first until the oldest was 1 s old. With attempts of 1 s none ever is, so each had its place just as its client left.
 3. Shedding needed a throttled account, and a crowd has none.
 
-Now a call travels in one of three lanes, and each lane is open or a window by one rule. [The manual](../docs/scheduler.md#cpu) has it. What a lane holds is the measure for shedding, so the shedder has no table.
+Now a call travels in one of three lanes, and each lane is open or a window by one rule. [The manual](../docs/internals/scheduler.md#cpu) has it. What a lane holds is the measure for shedding, so the shedder has no table.
 Old owners need no change, since a door reads only `Feedback::waited`. Each step below was judged by the simulator's scenarios, and is added to those above it.
 
 | step | what it gained | what still failed |

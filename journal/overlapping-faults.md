@@ -30,7 +30,7 @@ Seed 710. Node 0 had long ago found that the fleet could reach it, and was waiti
 
 ## Causes and changes
 
-Each has a scenario in `crates/sim/tests/scenarios/overlaps.rs`, apart from the last two, which have unit tests.
+Each has a scenario in `testing/sim/tests/scenarios/overlaps.rs`, apart from the last two, which have unit tests.
 
 | what went wrong | now |
 |---|---|

@@ -1,7 +1,7 @@
 # Overload, runaways and moves in the lab
 
 The scheduler had to be judged by runs that the lab could not make: tenants that run away, a fleet offered three times what it can do,
-and databases that are not where the hash puts them. [docs/lab.md](../docs/lab.md#overload) says how to use what was added.
+and databases that are not where the hash puts them. [docs/internals/lab.md](../docs/internals/lab.md#overload) says how to use what was added.
 
 ## Three times what?
 

@@ -90,7 +90,7 @@ one second of work, and took ten to clear them. Second by second, its successor 
 - The limit on calls to a node that had refused counted those at the gate too, so it set the rate: 256 calls of 0.45 s are 570 a second, for a database that is offered 800.
 
 We had taken a refusal to be the cheap way. But a client that gives an attempt 3 s cannot be made to come round more slowly than that by any answer. Keeping its request costs the same
-one attempt in 3 s, and lets it be run at any moment. So nothing is refused now until time or memory runs out ([the design](../docs/design.md#overload)).
+one attempt in 3 s, and lets it be run at any moment. So nothing is refused now until time or memory runs out ([the design](../docs/internals/scheduler.md)).
 
 One database with 3,000 commits a second, its owner frozen for 8 s; 8 nodes of one thread on 4 cores, with other work on the machine's other cores. Longest wait, s:
 

@@ -10,7 +10,7 @@ A slice showed it: one node with 10,400 commits a second on 17,000 databases of 
 
 ## The pipeline
 
-Cutting, naming and confirming are three stages that do not wait for each other ([docs/design.md](../docs/design.md#packs)). The lease is still renewed at most once a second, since some stores allow no more,
+Cutting, naming and confirming are three stages that do not wait for each other ([docs/internals/design.md](../docs/internals/design.md#packs)). The lease is still renewed at most once a second, since some stores allow no more,
 and each renewal takes all that has been named by then.
 
 | option | a commit stays in the tail, at 32 MB/s, on paper | |
@@ -96,5 +96,5 @@ probably because the cache thrashes. More packs may make it worse. It should rea
 
 ## Races
 
-[The model of rolls](../crates/model/src/rolls.rs) has rolls and a merge that land in any order, renewals in doubt, and a freeze at any step. The simulator draws the size of a roll from 10 KB up, and the number of packs from two,
+[The model of rolls](../testing/model/src/rolls.rs) has rolls and a merge that land in any order, renewals in doubt, and a freeze at any step. The simulator draws the size of a roll from 10 KB up, and the number of packs from two,
 or its seeds would seldom merge or overtake. `a-late-roll-is-passed` and `a-merge-counts-at-once` are the deliberate breaks, and `scenarios/packs.rs` has the stories.

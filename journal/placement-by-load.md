@@ -1,6 +1,6 @@
 # Placement by load
 
-[docs/placement.md](../docs/placement.md) has the design. It replaced [shedding](overload.md#passing-databases-on), which is whole in `eba8a39`.
+[docs/internals/placement.md](../docs/internals/placement.md) has the design. It replaced [shedding](overload.md#passing-databases-on), which is whole in `eba8a39`.
 
 ## The problem
 

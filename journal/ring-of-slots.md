@@ -27,7 +27,7 @@ Real runs come out about 20 ms higher. The fleet also had no room for a failover
 
 ## What the ring changed
 
-The model came first (`crates/model`, `log`), with a ring of three and a window of two. It catches a cell that is reused before the watermark
+The model came first (`testing/model`, `log`), with a ring of three and a window of two. It catches a cell that is reused before the watermark
 is published, a write with no condition, a sealer that leaves old segments in place, and one that goes past the ring's end.
 
 - **The watermark.** It used to wait for the oldest commit that was not durable. In a ring that is a deadlock: the commit needs a new slot,

@@ -37,7 +37,7 @@ Chains of views and of 20,000 CTEs, deep FTS4 and FTS5 queries, an FTS5 table th
 ## Read, not attacked
 
 Nothing was found in tokens, the guard on each route and socket, batons and idempotency keys across callers, the sharing of pooled connections, the peers' handshake, the console's
-policy and its use of the DOM, the commands' escaping, or the `unsafe` in `vfs/fiber.rs`. The project's own tests attack most of these. The audit's fleet had no TLS for clients,
+policy and its use of the DOM, the commands' escaping, or the `unsafe` in `fiber/mod.rs`. The project's own tests attack most of these. The audit's fleet had no TLS for clients,
 and it sent no attack over a WebSocket or through a second node.
 
 The peer tests that changed with encryption are as strict as before: the same assertions, with garbage sent both bare and inside TLS. The fuzzer of frames had lost cases,

@@ -38,7 +38,7 @@ No run broke P1 to P5, applied a write twice or after refusing it, or ended a no
 | 12 | `bursts-kills` | In one run of three, a node that no fault had struck was sealed as cut off, while it was flooded as in 10. |
 
 The scenes of 1 to 9 passed once their fixes were in, but 8 is not wholly gone: three later runs (`frames-quiet` and `long-replies-freezes` at 512 MB, `mixed-at-random` at 768) each refused one or two of a calm tenant's requests for memory.
-10 and 12 were [mended later](bugs/small_request_flood.md), and 11 is a [known gap](../docs/guarantees.md#known-gaps). The scenes of 6 and 9 need `--memory-mb 512` to tell.
+10 and 12 were [mended later](bugs/small_request_flood.md), and 11 is a [known gap](../docs/internals/promises.md#known-gaps). The scenes of 6 and 9 need `--memory-mb 512` to tell.
 
 ## What it does not show
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The bugs that matter need a write that lands late, a freeze and a seal to meet within one round trip. Real processes meet such
-a thing rarely and never twice. `crates/sim` runs the real `Node`, SQLite included, on one thread, with every choice drawn from a seed.
+a thing rarely and never twice. `testing/sim` runs the real `Node`, SQLite included, on one thread, with every choice drawn from a seed.
 
     cargo run -p roost-sim --profile sim -- run --count 10000 --paths
     cargo run -p roost-sim --profile sim -- replay 817 --logs requests
@@ -26,7 +26,7 @@ runs the garbage must go, and fresh nodes read everything back.
 
 ## Can the checkers fail?
 
-`scripts/breaks` switches on each bug of `crates/breaks` in turn. (They were patch files at first, which stopped applying whenever the code moved.) Seeds that failed, of the first 200:
+`scripts/breaks` switches on each bug of `testing/breaks` in turn. (They were patch files at first, which stopped applying whenever the code moved.) Seeds that failed, of the first 200:
 
 | break | seeds | break | seeds |
 |---|---|---|---|
@@ -113,7 +113,7 @@ The crate's tests took 66 s on 8 of those cores, and 186 s of CPU, in the `dev` 
 ## Against stock SQLite
 
 The usual clients write one schema, so no run had met a VACUUM, a dropped table or auto-vacuum across a real checkpoint. With `--sql` one stream sends
-120 requests from `crates/oracle`, the engine's own generator, through the same storm. About one request in eight is followed by a kill, a wipe, a drain or a sleep.
+120 requests from `testing/oracle`, the engine's own generator, through the same storm. About one request in eight is followed by a kill, a wipe, a drain or a sleep.
 Every result must be stock SQLite's, page counts and `integrity_check` included. A transaction may be lost, and stock then rolls back too.
 
 The first version passed without writing one layer: its blobs were one letter repeated, and a whole database compressed into its record.

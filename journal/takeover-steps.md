@@ -99,7 +99,7 @@ No creation is guessed now in a failover that is short of reads.
 
 ## Measured
 
-[docs/performance.md](../docs/performance.md#failovers) has the results. The build was `b5586a5d` with the changes above, except for the livelock's fix. It also lacked a later one, which is **not measured**: where a round trip takes over 1.5 s, pages are loaded beside the claims.
+[docs/performance.md](figures-of-formats-3-to-5.md#failovers) has the results. The build was `b5586a5d` with the changes above, except for the livelock's fix. It also lacked a later one, which is **not measured**: where a round trip takes over 1.5 s, pages are loaded beside the claims.
 The times are from the swap to *sealing*, or a drain's announcement, in seconds.
 
 | | sealed | claims: median; 9 in 10 | the busy database's claim | what is left |

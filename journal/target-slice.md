@@ -28,4 +28,4 @@ A tenth of it, with one thread a node and its faults packed into 155 s, on four 
 ## The question for more machines
 
 Do commit p99 and the 8 s for a zone hold when dozens of busy nodes forward to each other over a real network? Six nodes on loopback batch their messages far better than 24 would, and lose no packet.
-Nothing here measures 100 million sleepers either: that they cost nothing follows from the design alone.
+[The runs on many machines](where-the-time-goes.md) have a first answer. Nothing here measures 100 million sleepers either: that they cost nothing follows from the design alone.

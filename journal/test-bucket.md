@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every figure and every fault test runs against `crates/bucket`. If its conditional writes are not atomic, the
+Every figure and every fault test runs against `testing/bucket`. If its conditional writes are not atomic, the
 checker blames Roost for the bucket's bugs. If it is slow, the figures measure the bucket. It shares a machine
 with 80 nodes, takes up to 400 MB/s of log segments that live ten seconds, and holds millions of small objects
 on a small disk. `s3s-fs`, the ready-made backend, is known to let several racing conditional PUTs win, so

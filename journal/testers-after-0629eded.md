@@ -90,6 +90,8 @@ A reviewer who had written none of them read the changes to tests, checkers and 
 None has a script. The first five are of Python, where injected failures of saves stood in for deaths.
 
 - After a death between the save of a task's question and that of its node's, `get_state` shows one question, and a plain answer raises "multiple pending interrupts".
+[One row for a Command](one-row-for-a-command.md#the-leads) says what became of these.
+
 - After a death between the save of an update and that of its plain answer, and then `invoke(None)`, the same `Command` counts twice. This was seen three times.
 - With no fault, a subgraph that asks in a retried attempt drops the plain answer and asks again. LangGraph's own saver takes it.
 - A plain answer to an edited subgraph that stops at a breakpoint went to a later question, which had not been shown.

@@ -36,7 +36,7 @@ Checker: its own (an earlier tester's, plus clock, disk and swallowed-write faul
 ### Leads left
 
 - Seen once (carry3): a route dropped writes of over 100 KB for 14 s, apparently just as two databases were handed over. Their records' writes hung, and they took no write for 27 s, 13 s past the fault's end. Close to narrow_link_swallows, but at 4 MB/s. My proxy buffers, so it may be partly that.
-- Operators' keys expire by wall clocks (cluster/policy/repeats.rs): read only.
+- Operators' keys expire by wall clocks (policy/repeats.rs): read only.
 - Not run: three nodes all cut from each other; HTTP/2 and half-close leads; `not ok 5`; socket leads; TypeScript's `Copies.error`; a failover inside `foreign_keys::remember`; a hung or slow disk; tokens and quotas under faults. `is_on` (read only) errs towards refusing for 1.0 and 0x1.
 - The long run did not check that deleted data left the bucket, nor what repeats get after ten minutes.
 - Builds overloaded the machine during the first runs.

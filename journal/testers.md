@@ -16,7 +16,7 @@ Most flags were the checker's: LangGraph's own behaviour, a documented code, a n
 In another, `DAMAGED` outlasted a denial by 7.4 s, and **the allowance was widened** from 6 to 12 s. In a third, two nodes did not start, one because `fleet` was denied. The other start, and two writes that applied after the Python client had called them rejected, led to the last two bugs below.
 
 Of the 111 promises that were first listed, 95 held in these runs. Six were not exercised: D66, D67, D72, D82, D84 and D94. Known bugs broke P1, D6, D25, D36, D41, D56, D58, D64 and D86, and new ones D6 and the intent of D73.
-[docs/promises.md](../docs/promises.md) calls more broken, for cases that were not played. Of D95 to D112 only D102 was judged, and held.
+[docs/internals/promises.md](../docs/internals/promises.md) calls more broken, for cases that were not played. Of D95 to D112 only D102 was judged, and held.
 
 **Found:** one case of [open_batch_applies](bugs/open_batch_applies.md), [returned_pages_stay](bugs/returned_pages_stay.md), [probe_believes_one_read](bugs/probe_believes_one_read.md), [proxy_repeat_refused](bugs/proxy_repeat_refused.md).
 

@@ -38,4 +38,4 @@ They stopped when the ledger no longer weighed the databases of a small tenant. 
 | changed | running requests are counted for each tenant | `a_guests_runaway_queries_do_not_stop_another_tenant_of_their_database` |
 
 No run has shown that the turns which remain are needed, or that 16 and 4 are the best sizes. They stay because nothing else bounds a tenant's files on the disk.
-[guarantees.md](../docs/guarantees.md#known-gaps) says what is still shared.
+[guarantees.md](../docs/internals/promises.md#known-gaps) says what is still shared.

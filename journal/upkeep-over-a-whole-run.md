@@ -68,7 +68,7 @@ The 80 writes add $0.019 on paper. The workload has not been run since.
 
 ## The whole of `steady`
 
-`d2c3ce81`, seed 93, on four cores, met every mark: see [the manual](../docs/performance.md#the-main-job). Its log had 83.3 writes a second and upkeep 50.0, of which records 36.9.
+`d2c3ce81`, seed 93, on four cores, met every mark: see [the manual](figures-of-formats-3-to-5.md#the-main-job). Its log had 83.3 writes a second and upkeep 50.0, of which records 36.9.
 The p50 has 0.6 ms to spare and the bill 1.3%, and either is bought with the other. The p99 gained 7 ms.
 
 ## A disk that is too small

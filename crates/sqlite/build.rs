@@ -64,6 +64,7 @@ const PATCHES: &[&str] = &[
     "patches/mended-keys.patch",
     "patches/fts3-large-levels.patch",
     "patches/malformed-keys.patch",
+    "patches/cut-pages.patch",
 ];
 const VECTOR_PATCHES: &[&str] = &[
     "patches/sqlite-vec.patch",

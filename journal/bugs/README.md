@@ -9,79 +9,70 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 
 | bug | kind | what went wrong |
 |---|---|---|
-| [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply (fixed in part) |
-| [answer_after_kill_gets_old_results](answer_after_kill_gets_old_results.md) | wrong answer | After a worker's death, a different answer gets what tasks did for the first |
+| [answer_reaches_changed_question](answer_reaches_changed_question.md) | wrong answer | An answer went to a question whose value had changed (fixed in part) |
 | [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
-| [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md) | lost data | A run that could not copy a renamed database deleted its only sound copy (fixed in part) |
 | [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
 | [backup_revives_revoked_tokens](backup_revives_revoked_tokens.md) | security | A restored fleet accepted tokens that had been revoked (fixed in part) |
-| [backup_withholds_sound_source](backup_withholds_sound_source.md) | lost data | A damaged fork stopped the backup of its sound source, and of all deletions (fixed in part) |
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) (fixed in part) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) (fixed in part) |
-| [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node (fixed in part) |
+| [call_changed_outlasts_edit](call_changed_outlasts_edit.md) | needless refusal | `CALL_CHANGED` in a subgraph that remembers outlasts the edit that its message advises |
+| [changed_state_gets_old_result](changed_state_gets_old_result.md) | wrong answer | A task that is given a state which was changed in place gets the result for another change |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
 | [cold_start_late](cold_start_late.md) | broken promise (P5) | After a restart of every node, databases with layers are late |
-| [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost (fixed in part) |
+| [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost |
 | [copy_outlives_key](copy_outlives_key.md) | lost data | A copy that a proxy holds back for over ten minutes applies again (fixed for our own clients; open for requests that bear no date) (fixed in part) |
 | [crowd_refuses_commit](crowd_refuses_commit.md) | hang | Writes that wait for a transaction leave no memory for its COMMIT (fixed in part) |
-| [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) (fixed in part) |
+| [damaged_catalogue_vouches](damaged_catalogue_vouches.md) | lost data | A record that cannot be checked against a damaged catalogue is believed (fixed in part) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) (fixed in part) |
-| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) (fixed in part) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [deleted_repeat_waits_20_s](deleted_repeat_waits_20_s.md) | needless wait | The repeat of a write to a deleted database waits 20 s for a frozen owner |
-| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed; open if the store hides the record from listings too) (fixed in part) |
-| [dump_shifts_rtree](dump_shifts_rtree.md) | wrong answer | An imported dump renumbered the rows behind an R-tree (fixed in part) |
-| [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows (fixed where the dump shows the link) (fixed in part) |
-| [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view (fixed, but for some search tables that have no content) (fixed in part) |
-| [edit_doubles_message_with_no_id](edit_doubles_message_with_no_id.md) | wrong answer | An edit that writes the state back doubles a `Command`'s message |
-| [edit_then_answer_by_id_doubles_update](edit_then_answer_by_id_doubles_update.md) | wrong answer | An update that is sent again after an edit counts twice |
-| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed; open for a record that is removed with its marker) (fixed in part) |
-| [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired (fixed; open if its clock has not counted its pause either) (fixed in part) |
-| [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in part) |
+| [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed in format 5) |
+| [edit_drops_dead_run](edit_drops_dead_run.md) | wrong answer | After an edit, a dead worker's run never came due |
+| [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed in format 5, but for a remnant) |
+| [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in format 5) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy (fixed in part) |
+| [fence_outlasts_table_swap](fence_outlasts_table_swap.md) | wrong answer | A timer's fence holds after the timer was set again in a table with another name |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) (fixed in part) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
 | [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
-| [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [full_disk_refuses_restore](full_disk_refuses_restore.md) | broken promise (D43, D113) | With a full disk, a small node refuses an earlier state that it wrote itself |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
-| [hard_link_hides_wal](hard_link_hides_wal.md) | lost data | An import by a hard link dropped the commits in a WAL file (fixed in part) |
-| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them (fixed; open if the hole ends the ring's first round, and nothing can be read of any segment after it) (fixed in part) |
+| [hard_link_hides_wal](hard_link_hides_wal.md) | lost data | An import by a hard link dropped the commits in a WAL file (guarded) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
+| [ids_and_errors_pass_for_equal](ids_and_errors_pass_for_equal.md) | wrong answer | A question or a call that changes only in a message's id or an error's fields is taken for the same |
 | [import_starves_its_own_probe](import_starves_its_own_probe.md) | needless refusal | A long check that holds much memory ends its own keyed import |
-| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans (fixed in part) |
-| [js_default_is_never_saved](js_default_is_never_saved.md) | lost data | A node acted on a field's default, which was never stored (fixed in part) |
+| [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
+| [js_replayed_edit_pays_twice](js_replayed_edit_pays_twice.md) | wrong answer | A resume that names an edit's checkpoint paid again on the old "yes" |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
-| [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use (fixed in part) |
+| [killed_start_leaves_placeholders](killed_start_leaves_placeholders.md) | leak (D60) | A node that dies as it starts leaves its ring in the bucket |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
-| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed; open until a log has gone round once) (fixed in part) |
+| [large_migration_refused](large_migration_refused.md) | needless refusal | A migration cannot rewrite a table of over 64 MiB |
+| [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed, but for a remnant) |
+| [last_wake_is_forgotten](last_wake_is_forgotten.md) | lost data | A record that was set back soon after its node's death was believed (fixed in part) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) (fixed in part) |
 | [log_is_not_by_epoch](log_is_not_by_epoch.md) | a departure from the requirements | The log's prefix is named for a node's term |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) (fixed in part) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
-| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 (fixed for damaged layers, and for a deletion in `/record`; open for the rest) (fixed in part) |
 | [lost_record_takes_the_key](lost_record_takes_the_key.md) | broken promise | The loss of a record puts the database's other objects out of reach (open; it needs a new format) |
 | [many_threads_outgrow_node](many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | Large commits take a small node with many threads past `--memory-mb` |
+| [mapping_order_passes_for_equal](mapping_order_passes_for_equal.md) | wrong answer | A question or a call that changes only in the order of a mapping is taken for the same |
 | [marks_missed](marks_missed.md) | a missed mark of speed | Two workloads miss their marks of 4 s |
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) (fixed in part) |
-| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph (fixed in part) |
 | [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds (made rarer, and open) |
-| [no_after_a_later_error_is_taken_for_yes](no_after_a_later_error_is_taken_for_yes.md) | wrong answer | A "no" to a question that a task or a subgraph has left is dropped |
-| [old_loan_defeats_backup_order](old_loan_defeats_backup_order.md) | lost data | A killed backup lacks contents that were renamed onto a name with an old loan |
-| [older_owner_trusts_its_lease](older_owner_trusts_its_lease.md) | wrong answer (D10) | An earlier release's owner describes a database on the word of its clock |
+| [none_answer_hides_question](none_answer_hides_question.md) | wrong answer | An answer of `None` was dropped, and hid its question |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
-| [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed on a node that has written a later one; open on every other) (fixed in part) |
-| [one_keyless_node_opens_the_fleet](one_keyless_node_opens_the_fleet.md) | security | One node without `--keys` made anyone an admin (fixed in part) |
+| [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed in format 5, but for a remnant) |
+| [only_question_needs_its_id](only_question_needs_its_id.md) | needless refusal | In Python, a plain answer to the only open question is refused if a neighbour was answered and failed |
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) (fixed in part) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the mark on the time to recover is still missed) |
@@ -91,17 +82,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) (fixed in part) |
 | [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance moved busy databases into the bucket's queues (fixed in part) |
 | [recovery_needs_cpu](recovery_needs_cpu.md) | broken promise (P5) | A fleet with little CPU to spare is late to work off a fault's backlog |
-| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (fixed; the last section has what a store of the application's must still do itself) (fixed in part) |
-| [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats (fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows) (fixed in part) |
-| [repair_destroys_sound_fork](repair_destroys_sound_fork.md) | lost data | Repairing a fork's source deleted the layers that the fork shared (fixed in part) |
+| [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (guarded) |
+| [repair_destroys_sound_fork](repair_destroys_sound_fork.md) | lost data | Repairing a fork's source deleted the layers that the fork shared (fixed in format 5) |
 | [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) (fixed in part) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
 | [replies_refuse_restore](replies_refuse_restore.md) | broken promise (D113, N51) | An idle node refused to restore a tiny database that had some MB of kept replies (fixed in part) |
 | [restart_claims_late](restart_claims_late.md) | broken promise (P5) | After a whole fleet's restart, a few databases missed the 20 s (made rarer, and open: two runs in six had a few that were late just before the third fix, and none in six with it. There is still almost no margin) |
-| [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's (fixed in part) |
-| [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 (fixed in part) |
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
-| [retry_shifts_task_results](retry_shifts_task_results.md) | wrong answer | After a node's retry, a later call of a task gets an earlier call's result |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) (fixed in part) |
 | [revocation_takes_7_s](revocation_takes_7_s.md) | security (D77) | A node that missed the announcement honours a revoked token |
 | [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |
@@ -109,22 +96,19 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
 | [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) (fixed in part) |
-| [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history (fixed in part) |
-| [sibling_overwrites_backup](sibling_overwrites_backup.md) | lost data | One restored fleet could overwrite another's backup (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
 | [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
-| [sound_dump_with_vectors_refused](sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for [dump_shifts_rtree](dump_shifts_rtree.md) | `roost import` refuses some sound dumps that have vectors or an R-tree (fixed in part) |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
 | [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet (fixed in part) |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [sqlite_vec_takeover](sqlite_vec_takeover.md) | security (P6) | With `--sqlite-vec`, SQL is assumed able to take over a node |
-| [stall_times_out_error_handler](stall_times_out_error_handler.md) | wrong answer | A stall times out a step whose node has an error handler |
+| [stall_outgrows_node](stall_outgrows_node.md) | broken promise | Requests that wait through a stall take a node past its memory |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
 | [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
-| [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (open, in the client) (fixed in part) |
-| [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (partly fixed) (fixed in part) |
+| [stock_python_drops_errors](stock_python_drops_errors.md) | lost data | Python's `libsql` discards the errors of `Connection.executescript` (guarded) |
+| [store_clock_sticks_in_stamps](store_clock_sticks_in_stamps.md) | wrong answer | After the store's clock had been fast, a restore by time undid too much (fixed, but for two clocks that are wrong alike) |
 | [strangers_take_the_cpu](strangers_take_the_cpu.md) | one client harms all (P6) | Attempts with no token take CPU from all tenants |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
 | [subgraph_stores_whole_list](subgraph_stores_whole_list.md) | cost | A subgraph stores its parent's whole list in each call |
@@ -132,42 +116,42 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [swallowed_reply_hangs_command](swallowed_reply_hangs_command.md) | hang | `roost import` and `roost export` waited for ever behind a proxy (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault (fixed in part) |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
-| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases (fixed for up to seven nodes) (fixed in part) |
-| [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds (partly fixed) (fixed in part) |
 | [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
-| [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (open; no saver can fix it) |
-| [tool_starts_after_cancel](tool_starts_after_cancel.md) | wrong answer | A tool started after its run had been cancelled (fixed in part) |
-| [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches (fixed; open for a database whose commits take over about 6 s to read) (fixed in part) |
+| [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (fixed for a living worker) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [uncounted_sql_holds_a_thread](uncounted_sql_holds_a_thread.md) | broken promise (D29) | Work inside one of SQLite's instructions cannot be stopped |
 | [unexplained_stalls](unexplained_stalls.md) | hang | Three runs stalled for no known reason |
-| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed; open if its term's record and its registration are removed too) (fixed in part) |
-| [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (fixed for `doctor`; a node still starts on such a store) (fixed in part) |
+| [unlike_messages_pass_for_equal](unlike_messages_pass_for_equal.md) | wrong answer | A "yes" reached a question whose message had changed |
+| [unlike_values_pass_for_equal](unlike_values_pass_for_equal.md) | wrong answer | A "yes" reached a changed question, and a task got another call's result |
+| [unlisted_owner](unlisted_owner.md) | lost data | An owner whose entry in `members/` was removed acknowledged writes to a deleted database (fixed in format 5) |
+| [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (guarded) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
-| [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erased the update of a `Command` whose step had not ended (fixed in part) |
-| [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagrees with its rows |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
-| [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (fixed in part) |
+| [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (guarded) |
 
 ## Fixed
 
 | bug | kind | what went wrong |
 |---|---|---|
+| [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply |
 | [admin_repeat_refused_in_deploy](admin_repeat_refused_in_deploy.md) | wrong answer | An admin's repeat was called a reuse of its key |
+| [adopted_spare_has_holes](adopted_spare_has_holes.md) | broken promise (D52) | An adopted copy trusts the original's spare rings |
 | [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
 | [alter_column_breaks_foreign_key](alter_column_breaks_foreign_key.md) | wrong answer | `ALTER COLUMN` converted a key, and parted children from their parents |
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
 | [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
 | [alter_refuses_qualified_check](alter_refuses_qualified_check.md) | broken promise | `ALTER COLUMN` refused `CHECK (t.age > 0)` |
+| [answer_after_kill_gets_old_results](answer_after_kill_gets_old_results.md) | wrong answer | After a worker's death, a different answer gets what tasks did for the first |
 | [answer_kept_without_its_update](answer_kept_without_its_update.md) | wrong answer | A later run acted on an answer whose update was never saved |
 | [anyio_cancel_leaves_save](anyio_cancel_leaves_save.md) | a broken promise | A run that anyio cancelled did not wait for its saves |
 | [applied_command_unexecuted](applied_command_unexecuted.md) | wrong answer | `roost upgrade` and a piped script exited 5, "not executed", after they had applied |
 | [applied_import_refused](applied_import_refused.md) | wrong answer | The repeat of an import that had been applied was told that it was not executed |
+| [approved_tool_runs_twice](approved_tool_runs_twice.md) | wrong answer | A `ToolNode` runs its finished tools again for a neighbour's question |
 | [async_client_takes_all_descriptors](async_client_takes_all_descriptors.md) | broken promise (N61) | `AsyncClient` took all of a process's file descriptors |
 | [authorizer_off](authorizer_off.md) | security, lost data, crash | A read-only token switched the sandbox off and wrote a file on the node |
 | [automerge_after_rename](automerge_after_rename.md) | wrong answer | A COMMIT failed after a search table was written to and renamed |
@@ -176,6 +160,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [b_tree_never_stops](b_tree_never_stops.md) | hang | A statement with thousands of cursors held its thread for seconds after it was stopped |
 | [backlog_jams_hot_database](backlog_jams_hot_database.md) | hang | Waiting requests held the memory that the first of them needed |
 | [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
+| [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md) | lost data | A run that could not copy a renamed database deleted its only sound copy |
 | [backup_fleet_keeps_nodes_out](backup_fleet_keeps_nodes_out.md) | hang | The advice for a lost `fleet` kept restarted nodes out |
 | [backup_hangs_on_full_vault](backup_hangs_on_full_vault.md) | hang | A backup to a store that had filled up never ended |
 | [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
@@ -183,6 +168,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [backup_overwrites_sound_layer](backup_overwrites_sound_layer.md) | lost data | A backup replaced its sound copy of a layer with the original's damaged one |
 | [backup_record_silently_wins](backup_record_silently_wins.md) | lost data | The advice for a lost record dropped acknowledged commits |
 | [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
+| [backup_withholds_sound_source](backup_withholds_sound_source.md) | lost data | A damaged fork stopped the backup of its sound source, and of all deletions |
 | [bad_keys_file_keeps_old_keys](bad_keys_file_keeps_old_keys.md) | security | A removed key stayed in force |
 | [bare_name_wins](bare_name_wins.md) | wrong error | The order of named arguments decided whether they were refused |
 | [begin_readonly](begin_readonly.md) | broken promise (stock clients work unchanged) | The stock Rust client's read-only transaction always failed |
@@ -191,6 +177,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [borrowers_fill_memory](borrowers_fill_memory.md) | refusal | A small successor refused wakes while it held borrowed commits |
 | [breakpoint_answer_used_twice](breakpoint_answer_used_twice.md) | wrong answer | One answer at a breakpoint approved two questions |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
+| [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node |
 | [busy_step_never_times_out](busy_step_never_times_out.md) | hang | A step whose nodes kept calling tasks never timed out |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
@@ -233,6 +220,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
+| [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
 | [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) | hang (P5) | A healed node stays out while its sealer is cut off, though it reaches a majority |
 | [damage_called_too_busy](damage_called_too_busy.md) | wrong answer | `export --bucket` called a damaged state too busy to read |
 | [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md) | hang | A damaged database could be neither deleted nor restored |
@@ -241,6 +229,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damaged_not_confirmed](damaged_not_confirmed.md) | broken promise, lost data | On a terminal, `import` and `delete` refused a damaged database, and with `--json` asked nothing |
 | [data_version_misses_import](data_version_misses_import.md) | wrong answer | Data_version stayed the same across an import that changed every row |
 | [dead_heralds_delay_news](dead_heralds_delay_news.md) | a slow failover | Four dead heralds in a row held news up for two seconds |
+| [dead_sealer_replaced_late](dead_sealer_replaced_late.md) | hang (P5) | If the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s |
 | [deep_where_overflows](deep_where_overflows.md) | security, crash | A read-only token overflowed a fiber's stack |
 | [deferral_outlives_transaction](deferral_outlives_transaction.md) | wrong answer | Foreign keys stayed deferred after a lost transaction |
 | [delta_channel_race](delta_channel_race.md) | wrong answer | A refused LangGraph run's write showed in another run's `DeltaChannel` |
@@ -254,9 +243,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [dry_run_skips_deferred_key](dry_run_skips_deferred_key.md) | misleading report | A dry run passed a script whose last `COMMIT` fails |
 | [dump_refused_for_sound_ids](dump_refused_for_sound_ids.md) | a needless refusal | A dump was refused although its search ids were a key that it keeps |
 | [dump_shifts_rows_from_zero](dump_shifts_rows_from_zero.md) | wrong answer | An import missed that a dump had moved every row up by one |
+| [dump_shifts_rtree](dump_shifts_rtree.md) | wrong answer | An imported dump renumbered the rows behind an R-tree |
 | [dump_shifts_search_rows](dump_shifts_search_rows.md) | wrong answer | After a dump and an import, a search found rows that did not match |
+| [dump_shifts_unchecked_search](dump_shifts_unchecked_search.md) | wrong answer | An imported dump searched the wrong rows |
+| [dump_shifts_viewed_rows](dump_shifts_viewed_rows.md) | wrong answer | An import misses that a dump has renumbered the rows behind a view |
+| [edit_doubles_message_with_no_id](edit_doubles_message_with_no_id.md) | wrong answer | An edit that writes the state back doubles a `Command`'s message |
+| [edit_misplaces_answer](edit_misplaces_answer.md) | wrong answer | After an edit, an answer goes to an earlier question, or is dropped |
 | [edit_revives_unsaved_question](edit_revives_unsaved_question.md) | wrong answer | After an edit or a prune, an answer went to a dead run's question |
 | [edit_skips_remembering_subgraph](edit_skips_remembering_subgraph.md) | wrong answer | After an edit, a subgraph that remembers gave its previous result |
+| [edit_then_answer_by_id_doubles_update](edit_then_answer_by_id_doubles_update.md) | wrong answer | An update that is sent again after an edit counts twice |
 | [edited_subgraph_gives_yes_to_refused_question](edited_subgraph_gives_yes_to_refused_question.md) | wrong answer | After an edit, an answer went to a question that had been refused |
 | [edited_subgraph_steals_answer](edited_subgraph_steals_answer.md) | wrong answer | An edited subgraph took the answer to its neighbour's question |
 | [edited_subgraph_takes_old_yes](edited_subgraph_takes_old_yes.md) | wrong answer | After an edit, a subgraph gave an earlier answer to its next question |
@@ -269,6 +264,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
 | [escaped_text_memory](escaped_text_memory.md) | security, crash | A reply took six times a text before anyone was asked |
 | [expired_items_hide_removal](expired_items_hide_removal.md) | wrong answer | A compaction brought back a removed turn |
+| [expired_seal_lets_owner_back](expired_seal_lets_owner_back.md) | lost data | A replaced owner acknowledged writes once its seals had expired |
 | [expired_span_called_lost](expired_span_called_lost.md) | false alarm | A node logged that history was lost, of a span that had expired |
 | [expired_token_is_kept](expired_token_is_kept.md) | other broken promise | A node kept credentials that the store refused |
 | [export_from_bucket_gives_up](export_from_bucket_gives_up.md) | other broken promise | A command gave up on a sound bucket after 5 s |
@@ -277,6 +273,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failed_alter_hides_index](failed_alter_hides_index.md) | wrong answer | A failed `ALTER COLUMN` hid a unique index from its stream (fixed, before any release had it) |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |
 | [failed_command_blocks_cascades](failed_command_blocks_cascades.md) | lasting refusals | A failed `roost sql` left its caller's cascades refused |
+| [failed_listings_hold_a_database](failed_listings_hold_a_database.md) | hang (P5) | A node whose listings failed kept a database waiting, and did not hand over |
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
 | [failed_run_starts_queued_nodes](failed_run_starts_queued_nodes.md) | wrong answer | A Python run started queued nodes after its `Conflict` |
@@ -284,6 +281,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
+| [feed_misses_change_at_upgrade](feed_misses_change_at_upgrade.md) | wrong answer | The feed missed deletions and imports that came just after an upgrade |
 | [first_forks_queue_on_marker](first_forks_queue_on_marker.md) | hang | A burst of a template's first forks was mostly refused |
 | [first_write_after_upgrade_has_no_before](first_write_after_upgrade_has_no_before.md) | wrong answer | No time could undo a database's first write after an upgrade |
 | [fleet_set_over_lost_settings](fleet_set_over_lost_settings.md) | lost data, and security | Changing one setting while `settings` was missing loosened the others |
@@ -297,7 +295,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fork_outgrows_its_source](fork_outgrows_its_source.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | A fork with a search table is larger than its source |
 | [forked_client](forked_client.md) | security, wrong answer | After a fork, processes shared a connection and took each other's replies |
 | [forks_by_time_queue](forks_by_time_queue.md) | needless refusal | A burst of forks at a time gets 429 |
+| [format_2_is_weaker](format_2_is_weaker.md) | broken promise (P5, N38) | A fleet of format 2 is slower to fail over on a narrow link |
 | [format_version](format_version.md) | wrong answer | A node on an older build's bucket was ready, and called every database damaged |
+| [freed_pages_refuse_cleanup](freed_pages_refuse_cleanup.md) | needless refusal | Pages that a commit cut off counted towards its limit |
 | [frozen_node_undoes_fleet_set](frozen_node_undoes_fleet_set.md) | security | A frozen node undid settings that an operator had set again |
 | [frozen_socket](frozen_socket.md) | lost data | A keyed request that waited in a frozen node was applied again |
 | [fts3_stat_unknown](fts3_stat_unknown.md) | wrong answer | An FTS3 table failed a sound statement over a table of settings that was not there |
@@ -324,6 +324,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [history_lags_after_upgrade](history_lags_after_upgrade.md) | wrong answer | Just after `roost upgrade`, a history named an old `txid` as the newest |
 | [history_names_an_expired_state](history_names_an_expired_state.md) | wrong answer | `roost history` could name as the oldest a state that then got 410 |
 | [hoarder_cannot_be_read](hoarder_cannot_be_read.md) | broken promise | A sleeping database with large kept replies was refused even a read |
+| [hole_passes_for_the_end](hole_passes_for_the_end.md) | lost data | 32 removed segments in a row ended a log without an error, though later ones named them |
 | [hot_database_starved](hot_database_starved.md) | hang | A hot database took no write beside its tenant's other databases |
 | [idle_at_the_gate](idle_at_the_gate.md) | broken promise (D16) | A stall of the bucket ended a transaction as idle while the node held its reply |
 | [idle_drop_applies](idle_drop_applies.md) | lost data | A DROP ... IF EXISTS that found nothing bound no key, and a late copy dropped what was made since |
@@ -337,6 +338,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [import_over_damage_drops_history](import_over_damage_drops_history.md) | lost history | An import over a damaged database dropped its sound earlier states |
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_skips_unreadable_wal](import_skips_unreadable_wal.md) | lost data | An import dropped the commits in a WAL file that it could not read |
+| [import_takes_failed_dump](import_takes_failed_dump.md) | lost data | An import left a table out, and exited 0 |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
@@ -374,6 +376,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_bytes_edit_lost](js_bytes_edit_lost.md) | lost data | An edit to a `Uint8Array` was never saved |
 | [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
 | [js_commonjs_has_no_gate](js_commonjs_has_no_gate.md) | wrong answer | In CommonJS, no run waited for its saves |
+| [js_default_is_never_saved](js_default_is_never_saved.md) | lost data | A node acted on a field's default, which was never stored |
+| [js_edit_gives_yes_to_refused_subgraph](js_edit_gives_yes_to_refused_subgraph.md) | wrong answer | After an edit, a plain "yes" went to a subgraph's question that had "no" |
 | [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
 | [js_finished_thread_update_erased](js_finished_thread_update_erased.md) | lost data | A second `Command` to a finished thread erased the first one's update |
 | [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay |
@@ -403,6 +407,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
 | [keyed_write_dropped_unclosed](keyed_write_dropped_unclosed.md) | other broken promise | A keyed write that left its stream open was dropped when its client hung up |
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
+| [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use |
 | [killed_backup_pages_for_damage](killed_backup_pages_for_damage.md) | a false alarm | A fleet that was restored after a killed run reported damage |
 | [labelled_keys_file_stops_node](labelled_keys_file_stops_node.md) | broken promise | A label in the file of keys stopped an upgraded node |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
@@ -412,6 +417,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [late_answer_empties_thread](late_answer_empties_thread.md) | lost data | After a prune, a repeated answer to a subgraph emptied its LangGraph thread |
 | [late_import_misses_its_key](late_import_misses_its_key.md) | lost data | A slow copy of an import that arrived just in time applied again |
 | [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
+| [leaping_clock_dates_commit_late](leaping_clock_dates_commit_late.md) | wrong answer | A jump of a node's steady clock dates its last commits late, and no time is refused |
+| [leaping_clock_deletes_as_idle](leaping_clock_deletes_as_idle.md) | lost data | A jump of a node's steady clock gets new databases deleted as idle |
+| [leaping_clock_ends_keys](leaping_clock_ends_keys.md) | wrong answer | A jump of a node's steady clock ends keys that are seconds old |
+| [leaping_clock_hides_dead_run](leaping_clock_hides_dead_run.md) | broken promise | A lease that was granted as its node's clocks leapt did not come due |
 | [libsql_function_edges](libsql_function_edges.md) | wrong answer | Three small wrong answers of the functions from libSQL |
 | [like_poison](like_poison.md) | security, wrong answer, lost data | One tenant's pragma changed what LIKE matched in every database of the node |
 | [like_poison_by_memory](like_poison_by_memory.md) | security, wrong answer, lost data | A failed allocation changed what LIKE matched in every database of the node |
@@ -424,6 +433,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [long_numbers](long_numbers.md) | hang | Reading long texts as numbers could not be paused or stopped |
 | [long_paths](long_paths.md) | security, crash | The URLs of requests that waited were charged to nobody |
 | [long_wait_is_cut](long_wait_is_cut.md) | other broken promise | A wait of five minutes lost its connection after four |
+| [look_does_not_settle_a_504](look_does_not_settle_a_504.md) | wrong answer | A look missed a change that landed after its 504 |
 | [lost_data_folder_stops_transfers](lost_data_folder_stops_transfers.md) | other broken promise | Imports failed for good once `--data` was removed |
 | [lost_policy](lost_policy.md) | security | If `policy` was lost while no node ran, every revoked token worked again |
 | [lost_registration_keeps_nodes_out](lost_registration_keeps_nodes_out.md) | hang | A new node could not serve once the objects under `peers/` were removed |
@@ -442,16 +452,23 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
 | [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
+| [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph |
 | [new_answer_gets_old_results](new_answer_gets_old_results.md) | wrong answer | A new answer was given what tasks had done for the old one |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
+| [no_after_a_later_error_is_taken_for_yes](no_after_a_later_error_is_taken_for_yes.md) | wrong answer | A "no" to a question that a task or a subgraph has left is dropped |
 | [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
+| [old_loan_defeats_backup_order](old_loan_defeats_backup_order.md) | lost data | A killed backup lacks contents that were renamed onto a name with an old loan |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
+| [old_thread_skips_approved_tools](old_thread_skips_approved_tools.md) | wrong answer | On an older thread, an approved tool gets its sibling's result |
 | [older_answer_replaces_newer](older_answer_replaces_newer.md) | wrong answer | `invoke(None)` replaced an earlier saver's newer answer with an older one |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
 | [older_node_locked_out](older_node_locked_out.md) | hang | In a deploy, the last node of the earlier release could be shut out for good |
+| [older_owner_trusts_its_lease](older_owner_trusts_its_lease.md) | wrong answer (D10) | An earlier release's owner describes a database on the word of its clock |
 | [older_policy_undoes_edit](older_policy_undoes_edit.md) | security, lost data | A revocation through a node that had started from an older `policy` was acknowledged and then undone |
 | [older_repair_forgets_keys](older_repair_forgets_keys.md) | wrong answer | A keyed write applied twice after the repair of a record that was set back |
+| [older_term_forgets_heirs](older_term_forgets_heirs.md) | lost data | Inherited databases were served without their heir's commits |
+| [one_keyless_node_opens_the_fleet](one_keyless_node_opens_the_fleet.md) | security | One node without `--keys` made anyone an admin |
 | [one_slow_begin_marks_all](one_slow_begin_marks_all.md) | false refusal (D12) | On a starved machine, a busy database's transactions get 429 as slow requests |
 | [open_batch_applies](open_batch_applies.md) | wrong answer | A batch left its transaction open and was rolled back, and a late copy of it committed |
 | [open_transaction_called_done](open_transaction_called_done.md) | lost data | A script that an older owner rolled back exited 0 |
@@ -481,6 +498,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [prune_called_unexecuted](prune_called_unexecuted.md) | wrong answer | `prune` said that nothing applied after it had pruned some threads |
 | [prune_wipes_a_subgraph](prune_wipes_a_subgraph.md) | lost data | After a prune, going on from the latest checkpoint by its id wiped a subgraph's memory |
 | [pruned_ancestors_cut_a_channel](pruned_ancestors_cut_a_channel.md) | wrong answer | After or beside a prune, a LangGraph `DeltaChannel` read back short |
+| [pruned_under_its_reader](pruned_under_its_reader.md) | wrong answer | A generation that is pruned while it is read is called damaged |
 | [python_import_wal](python_import_wal.md) | lost data | `import_file` left out the rows in a `-wal` file |
 | [quarantine_loses_tenant](quarantine_loses_tenant.md) | false refusal | Tokens that named only a scope were quarantined with the operators |
 | [quota_forgets_prefix](quota_forgets_prefix.md) | wrong answer | A quota's prefix was acknowledged and dropped |
@@ -494,11 +512,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
 | [refused_answer_is_kept](refused_answer_is_kept.md) | wrong answer | A node acted on an answer that LangGraph had refused (fixed, and never released) |
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
+| [refused_command_saves_update](refused_command_saves_update.md) | wrong answer | On an older thread, a refused `Command` keeps its update |
 | [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
 | [refused_deletion_erases_replies](refused_deletion_erases_replies.md) | wrong answer | A deletion that got 404 erased replies and an unused `OFF` |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
 | [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
+| [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats |
 | [refused_update_applies](refused_update_applies.md) | wrong answer | A LangGraph update that raised `Conflict` was applied |
 | [refused_write_creates](refused_write_creates.md) | wrong answer | A write that its quota refused created the database |
 | [refused_write_lifts_off](refused_write_lifts_off.md) | lost data | A refused request ended its caller's unused `OFF` |
@@ -528,9 +548,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restore_in_run_cuts_delta](restore_in_run_cuts_delta.md) | lost data | A restore took a run's write, and the run succeeded |
 | [restore_never_fits](restore_never_fits.md) | broken promise (D113) | A small node answers 429 for ever to a restore of a database that it wrote |
 | [restore_undoes_key_tables](restore_undoes_key_tables.md) | broken promise (P5) | After a restore or an import, a smaller successor took no write for minutes |
+| [restored_epoch_is_lower](restored_epoch_is_lower.md) | wrong answer | A restored fleet's epoch could be below the original's |
 | [restored_epoch_starts_again](restored_epoch_starts_again.md) | wrong answer | In a restored fleet, a newer database's `roost_epoch()` began again at 1 |
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
+| [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 |
 | [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
+| [retry_shifts_task_results](retry_shifts_task_results.md) | wrong answer | After a node's retry, a later call of a task gets an earlier call's result |
 | [returning_rollback_autocommits](returning_rollback_autocommits.md) | wrong answer | After a `RETURNING` statement had rolled back, Python's later writes committed at once |
 | [returning_uses_up_off](returning_uses_up_off.md) | lost data | A cascade ran after an `OFF`, with npm's `libsql` |
 | [reused_key_applies](reused_key_applies.md) | wrong answer, lost data | A request was refused for reusing a key, and a copy of it applied a minute later |
@@ -564,6 +587,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [search_text_in_utf16](search_text_in_utf16.md) | wrong answer | FTS5 stored another text than it had indexed, and the export was refused |
 | [second_call_gives_first_result](second_call_gives_first_result.md) | wrong answer | After a resume, a second task's call of a subgraph gave the first call's result |
 | [second_cancel_skips_the_wait](second_cancel_skips_the_wait.md) | broken promise | A run that was cancelled again returned before its saves |
+| [second_restart_fills_rings](second_restart_fills_rings.md) | broken promise (P5) | On a small budget, a second restart keeps the fleet down for over 20 s |
 | [second_update_in_python](second_update_in_python.md) | wrong answer | A `Command` that was sent again counted twice, or made its thread unreadable |
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
@@ -572,11 +596,14 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [settings_from_backup_lock_out](settings_from_backup_lock_out.md) | broken promise | The advice for a damaged `settings` made the fleet refuse every token |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |
 | [shared_subagent_loses_turn](shared_subagent_loses_turn.md) | lost data | A subgraph's turn was hidden for good, with no fault |
+| [sheet_keeps_deleted_data](sheet_keeps_deleted_data.md) | broken promise | A deleted database could still be read from a sheet of a will |
 | [shell_drops_write_to_view](shell_drops_write_to_view.md) | wrong answer | A piped script exited 0 though its write was rolled back |
 | [shell_fails_open_read](shell_fails_open_read.md) | wrong answer | A piped script that only read exited 1 |
 | [short_lease_flaps_ready](short_lease_flaps_ready.md) | other broken promise | An idle node with `--lease 1s` was often not ready |
 | [short_pause_locks_out_pair](short_pause_locks_out_pair.md) | hang (P5) | A pause of 7 to 11 s let a node that was cut off take a fleet of two |
 | [shorter_retention_ignored](shorter_retention_ignored.md) | security | A shortened retention did not apply to a database that stayed awake |
+| [shortest_retention_wins](shortest_retention_wins.md) | lost data | One node's `--retain` destroyed the fleet's history |
+| [sibling_overwrites_backup](sibling_overwrites_backup.md) | lost data | One restored fleet could overwrite another's backup |
 | [silent_rollback](silent_rollback.md) | lost data | SQLite rolled back with no statement failing for it, and the rest of the transaction committed by itself |
 | [sixteenth_message_wedges_thread](sixteenth_message_wedges_thread.md) | broken promise (D92) | A large thread took no sixteenth message |
 | [sleep_after_use](sleep_after_use.md) | broken promise (D51) | A database that had just been used was put to sleep, with a new TEMP table |
@@ -598,6 +625,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [socket_commit_unread](socket_commit_unread.md) | hang | Writes that waited for a transaction kept its `COMMIT` from being read |
 | [socket_pong_unread](socket_pong_unread.md) | hang | A full socket did not read the pong that a BEGIN waited for |
 | [socket_writes_refuse_commit](socket_writes_refuse_commit.md) | hang | A socket's waiting writes get its COMMIT refused |
+| [sound_dump_with_vectors_refused](sound_dump_with_vectors_refused.md) | needless refusal, and a regression from `0629eded` by the fix for [dump_shifts_rtree](dump_shifts_rtree.md) | `roost import` refuses some sound dumps that have vectors or an R-tree |
 | [spare_import_refuses_live_database](spare_import_refuses_live_database.md) | needless refusal, and a regression from `0629eded` | The spare copy of an import got a live database refused |
 | [sprints_starve_commits](sprints_starve_commits.md) | hang | On a narrow bucket, the tests of health kept large commits from landing |
 | [stacks_keep_memory](stacks_keep_memory.md) | crash | Stacks kept the pages that a deep recursion had touched |
@@ -606,8 +634,10 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [stale_read_after_hidden_pause](stale_read_after_hidden_pause.md) | wrong answer | An owner that was paused with its clock answered from its old state |
 | [stale_statistics](stale_statistics.md) | wrong answer | The plan of a query depended on which pooled connection it got |
 | [stale_view](stale_view.md) | wrong answer | A view that reads no table kept its old rows after it had been replaced |
+| [stall_times_out_error_handler](stall_times_out_error_handler.md) | wrong answer | A stall times out a step whose node has an error handler |
 | [stalled_link_applies](stalled_link_applies.md) | wrong answer | A batch that was sent once and had failed committed later, through the router's first attempt |
 | [starts_under_expiry](starts_under_expiry.md) | lost data | A node served from a bucket that it knew would delete its objects |
+| [status_misreads_lease](status_misreads_lease.md) | wrong answer | A thread's status could say running or died wrongly |
 | [stopped_caller_creates](stopped_caller_creates.md) | security | A request that its owner refused for its token had created the database |
 | [stopped_drop_column](stopped_drop_column.md) | security, crash | Hanging up or timing out during DROP COLUMN ended the node |
 | [stopped_reader_is_never_idle](stopped_reader_is_never_idle.md) | broken promise | `delete --idle` passed over a database whose reader had stopped |
@@ -639,7 +669,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [temp_view_keeps_columns](temp_view_keeps_columns.md) | wrong answer | A TEMP view gave one column's values under another's name |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
+| [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases |
 | [time_after_upgrade](time_after_upgrade.md) | wrong answer | Just after an upgrade, a time could name a later state |
+| [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds |
 | [timed_out_attempt_pays_in_cleanup](timed_out_attempt_pays_in_cleanup.md) | wrong answer | An attempt that had timed out started a tool beside its retry |
 | [timeout_drops_approval](timeout_drops_approval.md) | lost data | A timeout erased an approval that had been acted on |
 | [tls_buffers](tls_buffers.md) | security, crash | A stranger filled a node with TLS messages that never ended |
@@ -647,13 +679,16 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [token_error_hides_write](token_error_hides_write.md) | wrong answer | A failing token function hid a write that had applied |
 | [tokenizer_pointer](tokenizer_pointer.md) | security, crash | A read-only token read an address in the node, and made it call one |
 | [too_large_step_stays_open](too_large_step_stays_open.md) | wrong answer, brought by the fix of [largest_requests](largest_requests.md) | A step was told that its transaction was rolled back, and that could still commit |
+| [tool_starts_after_cancel](tool_starts_after_cancel.md) | wrong answer | A tool started after its run had been cancelled |
 | [top_k_outer_join](top_k_outer_join.md) | wrong answer | An outer join to `vector_top_k` dropped neighbours |
 | [transfer_steps_have_own_deadlines](transfer_steps_have_own_deadlines.md) | broken promise (D1) | A small fork can take over 20 s to end (fixed for transfers that write no layer) |
 | [transfers_refused_at_once](transfers_refused_at_once.md) | broken promise (P6) | On a full node, transfers and sockets within their share were refused |
 | [trials_fill_the_link](trials_fill_the_link.md) | other promise | A node on a narrow link filled it with its own trials, and gave up its databases |
+| [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
 | [txid_newer_than_reply](txid_newer_than_reply.md) | wrong answer | A reply bore the txid of a state that it did not show |
+| [txid_of_missing_table](txid_of_missing_table.md) | wrong answer | A transaction bore the txid of a state that it did not show |
 | [unchanged_write_trusts_clock](unchanged_write_trusts_clock.md) | lost data | A replaced owner acknowledged a write that changed nothing there |
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
 | [unfinished_bodies_collapse](unfinished_bodies_collapse.md) | availability, collapse under overload | A tenant that sent more large bodies than fit had next to none of them run |
@@ -664,6 +699,8 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsaved_subgraph_takes_old_yes](unsaved_subgraph_takes_old_yes.md) | wrong answer | A subgraph with `checkpointer=False` took the "yes" of an earlier question |
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
 | [update_saved_after_its_reducer](update_saved_after_its_reducer.md) | wrong answer | A reducer that works in place changed the update that was saved |
+| [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erased the update of a `Command` whose step had not ended |
+| [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagreed with its rows |
 | [upgrade_of_restored_fleet_refuses_tokens](upgrade_of_restored_fleet_refuses_tokens.md) | broken promise | Upgrading a fleet that an earlier release restored refused its tokens |
 | [upgrade_step_ends_no_off](upgrade_step_ends_no_off.md) | wrong answer | `roost sql --prefix P "PRAGMA foreign_keys = ON"` did nothing |
 | [upgraded_node_expires_archives](upgraded_node_expires_archives.md) | lost data | During an upgrade, a shorter `--retain` destroyed archived history |

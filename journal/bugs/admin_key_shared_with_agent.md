@@ -1,6 +1,6 @@
 # admin_key_shared_with_agent: an agent was given an admin's reply
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed in format 5. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** An admin token and a token for one database, neither with a subject or a tenant, sent the same keyed `DELETE ... RETURNING`. Both were told that they had taken the one job.
 
@@ -23,3 +23,5 @@ A second attempt, `d03138a7`, kept those, and appended one bit to a commit and t
 It was undone because it changed two stored layouts without their version. It belongs in the next format.
 
 **Limits.** An owner of an earlier release does not check these scopes, even against an admin's. It could be made to only by another hash, and it would then refuse true repeats, as above.
+
+**In format 5** the second attempt is back, with its bit in the record's annex. The script's `prefix` case holds. A record that was written in format 4 does not say which kind left it, and still answers both.

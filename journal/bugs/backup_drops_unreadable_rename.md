@@ -1,10 +1,14 @@
 # backup_drops_unreadable_rename: a run that could not copy a renamed database deleted its only sound copy
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** A database was backed up, and then renamed by a fork and a deletion. The fleet's bucket lost the shared layer. The next run said `NOT COPIED` of the new name, and deleted the old one from the backup.
 
 **Cause.** Deletions and replacements were applied whatever the run had failed to copy.
+
+**Fix.** [Generations](../generations.md). A run that cannot read a database prunes no generation, so the copy stays under its old name whether or not that is in use again, and whatever the fork shares. The scenario has all four cases.
+
+## Before generations
 
 **Fix.** `backup/spared.rs`. If an unreadable database is new to the backup, or has been replaced since, the run follows its loans back and keeps the copy of each source. If it has no loans, or no readable record, the run applies no deletion.
 

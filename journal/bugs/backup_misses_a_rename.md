@@ -1,10 +1,14 @@
 # backup_misses_a_rename: a database that was renamed during a backup was in it under neither name
 
-**Status:** fixed, up to a bound. **Kind:** lost data. **Found by** an independent tester, by reading.
+**Status:** fixed from format 5 on. **Kind:** lost data. **Found by** an independent tester, by reading.
 
 **How it showed.** A was forked to B and then deleted, after a run had listed the names and before it read A. The run exited 0, deleted its earlier copy of A, and had no B.
 
 **Cause.** One pass sees each name at another moment. It can see an effect, the deletion, without its cause, the fork.
+
+**Fix.** [Generations](../generations.md). Each fork leaves a note under its parent's name, and a run follows the notes of every name that it finds replaced. If it is outrun for 100 rounds, it exits 7 and prunes nothing. `contents_that_are_renamed_ahead_of_each_of_a_runs_looks_are_in_its_generation` holds, and `roost-sim run --backups` checks the rule. In a fleet of format 4 older nodes leave no notes, so the bound below still applies there, and the run says when it has reached it.
+
+## Before generations
 
 **Fix.** `backup/passes.rs`. A pass that finds any change is followed by another, which lists the records again and copies those that were replaced. A replacement destroys the target's copy only after that, so a run that is killed loses nothing either.
 That also covers a new name that was in use before, or an old name that is used again. For both at once, see [killed_backup_loses_rotation](killed_backup_loses_rotation.md).

@@ -10,6 +10,8 @@
 
 **Test.** `a_restored_fleet_refuses_the_tokens_that_may_have_been_revoked_since_its_backup`.
 
-**Cost.** After a restore, clients need new tokens or that command. Later suspensions and quotas are still lost, as later commits are, so a suspended tenant gets in if it is issued a new token. A copy by another tool is not known for a backup.
+**Cost.** After a restore, clients need new tokens or that command. Later suspensions and quotas are still lost, as later commits are, so a suspended tenant gets in if it is issued a new token.
 
-**What is left.** Those two, which `tests/repro/backup_revives_revoked_tokens.py` shows, and which are expected to fail. Neither has a fix. A backup has the same bytes whether or not a tenant was suspended afterwards, so only suspending every tenant would do. And another tool's copy has the bytes of a stopped fleet, which must start with its tokens.
+**Another tool's copy** starts only once it is [adopted](../incarnations.md), which cuts its tokens off in the same way. The `copy` case of `tests/repro/backup_revives_revoked_tokens.py` holds.
+
+**What is left.** The suspension, which that script shows, and which is expected to fail. A backup has the same bytes whether or not a tenant was suspended afterwards, so only suspending every tenant would do.

@@ -1,10 +1,14 @@
 # backup_withholds_sound_source: a damaged fork stopped the backup of its sound source, and of all deletions
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester. It was a regression of the fix for [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md), and in no release.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester. It was a regression of the fix for [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md), and in no release.
 
 **How it showed.** A database was backed up, imported anew, and then forked. The fork lost a layer of its own. Every later run said `NOT COPIED` of both, and silently carried no deletion over.
 
 **Cause.** A source was spared by its name, though its copy held nothing of the fork. It was then taken for an unreadable fork with an unknown source.
+
+**Fix.** [Generations](../generations.md). Each generation has every sound database and every deletion. Deleted databases stay only in earlier generations. The script's `record` case now holds.
+
+## Before generations
 
 **Fix.** `backup/spared.rs` keeps the copy of a name that is in use only if that shares layers with the fork, and the name no longer has any of them. A spared source is not traced. A run prints how many deletions it has held back.
 

@@ -1,6 +1,6 @@
 # bad_copy_called_damage: one bad copy in a cache made a sound object look damaged
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) for a cache that ignores both what a request tells it and the query of its URL. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed; [closed as a limit](../../docs/internals/damage.md#limits-of-the-assumptions) for a cache that ignores both what a request tells it and the query of its URL. **Kind:** wrong answer. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** While every node read through a cache with a bad copy of an object, the databases that needed it answered `DAMAGED`.
 

@@ -1,6 +1,6 @@
 # bucket_reader_becomes_a_node: reading the bucket was enough to pass for a node
 
-**Status:** fixed in part. **Kind:** security. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed. **Kind:** security. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** The secret lies in `fleet`, and was the only proof between peers. With a route to the peer port, a reader could write every database. With any token for a database, it could also sign a baton for another caller's open transaction, if it knew the stream's id.
 
@@ -12,4 +12,4 @@
 
 **Cost.** One more write before each term, and an empty object that stays. One listing for each node when members join. Two more exchanges in each peer connection's greeting.
 
-**The test of what is left.** `a_reader_of_the_bucket_is_no_peer_although_a_node_of_an_earlier_release_has_a_term` is expected to fail.
+**The end.** A peer with no key is always refused, since nodes now care for only [one old release](../one-old-release.md). The first test above also plants an open term with no registration. The script went with its subject.

@@ -8,7 +8,7 @@
 
 **Fix.** `Holder::check` leaves checkpoints out of a holding when the charge is for another use. They still lessen what is free.
 
-**Test.** `the_largest_checkpoint_does_not_get_its_databases_writer_refused`, in `protocol/src/scheduler/memory/tests.rs`. It fails without the fix.
+**Test.** `the_largest_checkpoint_does_not_get_its_databases_writer_refused`, in `memory/src/tests.rs`. It fails without the fix.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # commit_again_no_reply: a repeated `COMMIT` was told that its transaction was lost
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester.
+**Status:** fixed. **Kind:** wrong answer. **Found by** an independent tester.
 
 **How it showed.** A transaction whose `INSERT OR IGNORE` changed nothing committed. Its `COMMIT` got `BATON_REUSED` under another key, and `TRANSACTION_LOST` after a restart.
 
@@ -21,3 +21,17 @@ Recording such a `COMMIT` would make every reader a writer, and give a read-only
 
 **The proof, checked again.** It stands. Let a reader's `COMMIT` succeed in one history, and in another come after the transaction has timed out. Neither writes to the bucket, so once the owner is dead the two are the same to its successor, whose one answer differs from one of the first replies.
 A write for each such `COMMIT` is the only way out. `TRANSACTION_LOST` is the safe answer of the two: the transaction changed nothing, so running it again applies nothing twice.
+
+**The fix for readers.** The proof above assumed that a reader which has timed out must be told so. It need not be: all that it showed was durable and witnessed before its baton left the node, so it is serializable at its snapshot whatever came next.
+The baton now says "has only read" and names that snapshot, and a `COMMIT` that is the first statement to meet the loss succeeds, with that txid. Both histories then give one reply, and nothing is written.
+`the_commit_of_a_reader_gets_its_reply_after_a_failover` now holds. `outcomes.rs` has the txid, and six transactions that must still be told of their loss.
+
+**What is left, and why.** A `quick` reader's snapshot was not witnessed. A transaction that holds the write lock may be its client's mutex, and one with TEMP objects loses those. Each must fail if it has timed out, so the proof above applies to them as it stands.
+
+**The rest.** Each of those three had a way out.
+- A `quick` reader's `COMMIT` never promised a witness, so it has no more reason to fail than a default reader's. What it showed was durable.
+- A lost stream with TEMP objects is told so by its next statement. That is just what it would see if they had been lost after the `COMMIT`.
+- The proof does not apply to a holder of the write lock, which may write. Its `COMMIT` now leaves a record. That costs it a `txid` and a wait, and tells a client that used the lock as a mutex that it was never lost.
+
+So a transaction is either a reader, whose lone `COMMIT` always succeeds, or has its `COMMIT` recorded. A reader's request that has queries before its `COMMIT` is a read, and like any other is run again.
+The tests are `every_commit_that_changed_nothing_gets_its_reply_again_after_a_failover`, the script with `lock`, and the deliberate bug `a-lock-holders-commit-leaves-no-record`.

@@ -1,6 +1,6 @@
 # copy_outlives_key: a copy that a proxy holds back for over ten minutes applies again
 
-**Status:** fixed for our own clients; [closed as a limit](../../docs/guarantees.md#what-everything-assumes) for requests that bear no date. **Kind:** lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
+**Status:** fixed for dated requests; [closed as a limit](../../docs/guarantees.md#what-everything-assumes) for the rest, with the proof below. **Kind:** lost data. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator, an `INSERT` that is delivered again after 640 s inserts again. A `DELETE` would erase later rows.
 
@@ -31,3 +31,12 @@ and a time read out of the key would trust a clock that the client never offered
 
 **A client whose clock is ahead** is the same case. If it is ahead by some time, a copy that is held for that long bears just the date that a new request from a right clock would. The node could only refuse the first copy, whose date is too far off.
 That would stop today's callers that name a distant time, or whose clocks are fast, and has not been built.
+
+## Dates that need no right clock
+
+- A node refuses a keyed request whose date is over ten minutes off, since that date prevents nothing. It uses the code `TOO_LATE`, which clients of every release answer by mending their dates.
+- That alone is not enough. A duplicate of the refused copy could be held until its date looked right. So the Python and TypeScript clients ask `GET /health` for the time before their first call that can change anything, and count from there on a steady clock.
+- The owner checks the date too, once it has found no record, for a node that was frozen with its clocks after it took the request. It refuses only if its own clock and the store's agree, so no single wrong clock stops a request.
+  See `an_owner_refuses_a_copy_that_a_frozen_node_has_kept_past_its_date`.
+
+The header stays optional, so the proof above is what is left for a key with no date. A proxy's duplicate of a request with no key at all is, byte for byte, a second request.

@@ -6,12 +6,12 @@
 
 **Cause.** `Holder::check_backlog` keeps room for the requests that are inside, by refusing new ones. It took a transaction's next step for a new request.
 
-**Fix.** A step passes that check, and what the threshold would refuse it comes from an overdraft that only steps count against (`protocol/src/scheduler/memory/overdraft.rs`).
+**Fix.** A step passes that check, and what the threshold would refuse it comes from an overdraft that only steps count against (`memory/src/overdraft.rs`).
 That covers its head, its body, its place at the router and at the owner, its SQL and its reply. Passing the check alone would not do, because a socket's messages and one very large write can take the room that it keeps.
 For reads, each new request must now leave twice its own size. Once was tried first, and the read still got 429: a write grows again when it binds its values.
 
 **A second fix.** Reads still got 429, 16 in one run of `--large --reads`. Room that is kept when a request arrives can be taken later: by the writes as they bind their values, and by a large step, whose overdraft puts its database past the threshold.
-So a small request is now judged without the larger requests' bodies and without the overdraft (`protocol/src/scheduler/memory/passing.rs`). That covers each of its charges, from its head to its reply.
+So a small request is now judged without the larger requests' bodies and without the overdraft (`memory/src/passing.rs`). That covers each of its charges, from its head to its reply.
 
 **Cost.** While a backlog of large requests lasts, its database may hold as much again as their bodies in small ones. A backlog of large writes is one or two shorter before its first 429. A client that forges batons can double its own database's part.
 

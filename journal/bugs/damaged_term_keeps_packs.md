@@ -7,7 +7,7 @@ A lost segment did the same, and so did a damaged record of any other database i
 
 **Cause.** A dead term's log is kept while any damage stops its sweep, since a repair needs it. Nothing took the deleted database out of it.
 
-**Fix.** From the time of the last sweep on, the sweeper reads the records of the databases in such a log. Commits that came before their database's last replacement are [blanked where they lie](../../docs/design.md#garbage) in the packs,
+**Fix.** From the time of the last sweep on, the sweeper reads the records of the databases in such a log. Commits that came before their database's last replacement are [blanked where they lie](../../docs/internals/design.md#garbage) in the packs,
 and in the segments if the term is sealed. Their overflow objects are deleted. A term whose record is lost cannot be sealed, so if a segment holds any it is [fenced](owner_taken_for_gone.md). That sets its segments aside, where they are blanked as packs are. A pack whose index is damaged no longer keeps the sweep from searching for layers.
 
 An object that is itself damaged is erased from if nobody needs the damaged part. A label is taken from the index. Damaged commits are blanked if their database's record has moved past them, which is the evidence on which a sweep drops them.

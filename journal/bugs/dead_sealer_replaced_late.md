@@ -1,6 +1,6 @@
 # dead_sealer_replaced_late: if the survivor of a split vanishes on a slow bucket, the sealed node serves after 21 to 23 s
 
-**Status:** open. **Kind:** hang (P5). **Found by** an independent tester.
+**Status:** fixed. **Kind:** hang (P5). **Found by** an independent tester.
 
 **How it showed.** The link between two real nodes was cut, and one sealed the other. The bucket, at a cloud's latency, became 0.5 s slower for both, and the survivor was killed behind the cut.
 The sealed node served after 20.8 to 22.9 s in four runs, and after 19.1 s in a fifth. With no added latency it took 13 s. Nothing was lost.
@@ -22,4 +22,8 @@ A draft that began the look 6 s after the read that had shown a renewal took 21 
 
 The rule that fixed [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) does not help, since it needs a living sealer.
 
-**Test.** `a_sealed_node_takes_over_in_time_when_its_sealer_vanishes_on_a_slow_bucket`, in the simulator's `partitions.rs`, is expected to fail.
+**Fix.** With the lock-out fixed, the early look is back, as the [one way](../sides.md) in which a node with no term finds its peers dead. It reads one's record about once a second, and looks at their logs once that has stood for 3.5 s.
+
+**Test.** `a_sealed_node_takes_over_in_time_when_its_sealer_vanishes_on_a_slow_bucket`, in the simulator's `partitions.rs`. Real nodes were not run again.
+
+**Cost.** A sealer that pauses for over about 5 s is sealed in its turn, and needs a second failover to take the fleet back.

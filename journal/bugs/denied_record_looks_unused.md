@@ -1,6 +1,6 @@
 # denied_record_looks_unused: a database that the store denied was said not to exist
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if the store hides the record from listings too. **Kind:** wrong answer. **Found by** the review of `b536d18`.
+**Status:** fixed in format 5. **Kind:** wrong answer. **Found by** the review of `b536d18`.
 
 **How it showed.** While the store answered NoSuchKey for a record and its marker, a describe, an export and a fork got 404.
 
@@ -12,7 +12,7 @@ a read can find.
 
 A node that [remembers writing the record](older_record_is_served.md) answers 503 whatever the listing says.
 
-**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing` and `a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep`. `a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing` shows what is left, and is expected to fail.
+**Test.** `a_database_that_the_bucket_denies_but_lists_is_not_called_missing` and `a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep`. `in_format_4_a_database_that_is_neither_given_nor_listed_is_not_called_missing` shows what is left, and is expected to fail.
 
 **Cost.** One listing, and its round trip, for each 404 on a name that was never used.
 
@@ -38,3 +38,9 @@ To neither would take away the 404. So it must write, and the write must be one 
 That leaves a write which wins in one of them. One that wins only where the record is needs its version, which the store withholds. One that wins only where there is none is the first attempt above. And a store that lies to writes too is one from which both objects [were removed](expired_database.md).
 
 **Attacked.** By reading, with nothing found.
+
+## In format 5
+
+[The catalogue](../catalogue.md) knows the name, and a store that denies the catalogue too gives `DAMAGED`. So `a_database_that_the_bucket_neither_gives_nor_lists_is_not_called_missing` now holds, and a 404 takes no listing.
+The proof above assumed that no object other than the name's own tells the two buckets apart. A listing adds the names that only the catalogue has (`a_listing_has_the_names_that_the_store_leaves_out_or_has_lost`).
+It can still miss a name in the seconds before its entry. Only its owner's log has that name then, and [the journal](../catalogue.md#listings) says why a listing does not read the logs.

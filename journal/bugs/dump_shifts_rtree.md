@@ -1,6 +1,6 @@
 # dump_shifts_rtree: an imported dump renumbered the rows behind an R-tree
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** an independent tester of `0629eded`.
+**Status:** fixed; the last section says how. **Kind:** wrong answer. **Found by** an independent tester of `0629eded`.
 
 **How it showed.** A table with a `TEXT` key and a deleted row was joined by rowid to an R-tree. After a plain dump and an import, a query found its match's neighbour. So it did with a `vec0` table.
 
@@ -15,3 +15,7 @@ A first rule blamed any table with enough rows, and [refused ordinary sound dump
 
 **What is left.** A shift passes if the index has more or fewer rows than its table, if some column happens to have half of the ids, or if a `vec0` table declares its own key. Sound databases have the same dumps.
 `dump_shifts_rtree.py partial` is expected to fail.
+
+## One rule in place of the guesses
+
+The checks above, and the cases that they missed, are gone. By [one rule](../refusing-guesses.md#dumps), a dump that has copied an index and renumbered a table is refused, unless the index shows that it is not affected. The cases that were expected to fail now hold.

@@ -1,6 +1,6 @@
 # expired_database: databases that an expiry rule had removed were served as new
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) for a record that is removed with its marker. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed in format 5, but for [a remnant](../catalogue.md#what-is-left-and-why). **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** All objects that had not been written lately were deleted under a running node. A sleeping database then answered as an empty one,
 and nothing was logged.
@@ -17,7 +17,7 @@ it removes `fleet`, and still writes to it afterwards.
 Running nodes now [look for expiry rules](expired_seal_lets_owner_back.md) every minute, and exit if the store shows one. And a node that [remembers writing the record](older_record_is_served.md) answers 503 in place of 404
 (`a_node_does_not_call_a_database_unused_that_it_has_put_to_sleep`). A request that may create the database still starts the name again, for the reason below.
 
-No other node notices that one record was removed with its marker. `a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
+No other node notices that one record was removed with its marker. `in_format_4_a_record_that_is_removed_with_its_creation_marker_is_missed` is expected to fail.
 
 **Why no fix is possible,** while a name can be given up by hand. Removing the record and the marker is how an operator has been told to give a database up, and the name must then start again, as `a_name_that_was_given_up_never_gets_its_old_commits_back` requires.
 The accident makes the same two requests to the bucket. A node that answers `DAMAGED` after one does so after the other.
@@ -41,3 +41,8 @@ So it was taken out. If giving a name up by hand is ever withdrawn in favour of 
 **Cost.** At most one more read a second on each node, and only while unused names are asked for. No database can be created while `fleet` is missing.
 
 **Attacked.** By reading. The test of a node that does not start had stopped creating a database while `fleet` is damaged, and does so again.
+
+## In format 5
+
+Giving a name up by hand is withdrawn, and [the catalogue](../catalogue.md) knows every name. The sections above describe format 4.
+`a_record_that_is_removed_with_its_creation_marker_is_missed` now holds, and so does `a_database_of_which_nothing_is_left_is_damaged_until_it_is_deleted_or_imported`. `a_name_that_was_given_up_never_gets_its_old_commits_back` runs in format 4.

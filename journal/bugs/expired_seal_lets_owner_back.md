@@ -1,6 +1,6 @@
 # expired_seal_lets_owner_back: a replaced owner acknowledged writes once its seals had expired
 
-**Status:** fixed; open if its clock has not counted its pause either. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
+**Status:** fixed, by [placeholders](../placeholders.md). What follows is the story before those. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
 
 **How it showed.** In the simulator an owner was frozen, sealed and swept, and its seals were removed. When it thawed, its next segment landed, and it acknowledged a write that nobody would read.
 

@@ -6,7 +6,7 @@
 
 **Cause.** SQLite rolls back there but stays out of autocommit, and the runner knew a rollback only by autocommit.
 
-**Fix.** A rollback hook says when SQLite has rolled back (`sql/transaction.rs`). Unless the client asked for it, by ROLLBACK or by a constraint of its own, what is left is ended and the transaction is lost. That includes a COMMIT that fails and rolls back: other failures of a COMMIT leave its transaction open, so a client cannot be expected to know that this one did not.
+**Fix.** A rollback hook says when SQLite has rolled back (`context/transaction.rs`). Unless the client asked for it, by ROLLBACK or by a constraint of its own, what is left is ended and the transaction is lost. That includes a COMMIT that fails and rolls back: other failures of a COMMIT leave its transaction open, so a client cannot be expected to know that this one did not.
 
 **Test.** `a_transaction_whose_commit_fails_is_lost` in the engine's `losses.rs`, seen to fail without the fix.
 

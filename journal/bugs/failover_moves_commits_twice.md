@@ -6,7 +6,7 @@
 
 **Cause.** A claim read the commits since the last checkpoint, and wrote them again, into the record or a layer, before it served.
 
-**Fix.** If they are over 1 MB and took over 2 s to read, the claim [borrows](../../docs/design.md#a-takeover) them: its record says where they are, and the next checkpoint writes them.
+**Fix.** If they are over 1 MB and took over 2 s to read, the claim [borrows](../../docs/internals/design.md#a-takeover) them: its record says where they are, and the next checkpoint writes them.
 Every reader of a log goes through `RecoveryLogs::following`, which puts them first, and a released record that still borrowed would not encode. The sweep waits for a borrower.
 So does a sealed owner, which used to delete its overflow objects whenever a later epoch had beaten its release. That would have lost commits, and the model has it as a flaw.
 

@@ -10,4 +10,4 @@ the simulator's longest waits are [18 to 20 s](../health-by-race.md#why-it-was-t
 **Test.** The simulator's `progress.rs` holds the milder cases to 20 s if the node lands nothing, and to 25 s if only one kind of request fails.
 
 **With a hot database** the backlog added as much again. [That is partly fixed](../hot-failover-on-a-troubled-bucket.md): `a_hot_databases_backlog_is_served_in_time_after_a_kill_among_stalls` passes, [as does its twin with a frozen owner](../windows-and-round-trips.md),
-and `so_is_that_of_one_whose_owner_is_cut_off_from_the_bucket` is expected to fail.
+and `so_is_that_of_one_whose_owner_is_cut_off_from_the_bucket` is expected to fail at 20 s, and holds every seed that it plays to 30 s. Four of its first twenty were late, and the longest waited 22.1 s. If none of twenty is late it plays more, up to a hundred.

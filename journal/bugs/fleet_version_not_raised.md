@@ -5,7 +5,7 @@
 **How it showed.** With nodes of `19f6f64` beside a node that had [borrowed commits](failover_moves_commits_twice.md), or in its place, a sound database answered `DAMAGED`, saying to upgrade the node.
 That lasted until a later build made its checkpoint. Nothing was written over or lost.
 
-**Cause.** A record that borrows and the seal of [a fence](owner_taken_for_gone.md) are of version 3, while `fleet` stayed at 2. [The rule](../../docs/formats.md#versions) is that `fleet` is raised first, which keeps earlier builds from starting.
+**Cause.** A record that borrows and the seal of [a fence](owner_taken_for_gone.md) are of version 3, while `fleet` stayed at 2. [The rule](../../docs/internals/formats.md#versions) is that `fleet` is raised first, which keeps earlier builds from starting.
 
 **Fix.** A node runs in a fleet of version 2 or 3, creates one of 3, and neither borrows nor writes a fence's seals while `fleet` is of 2. `roost upgrade` raises it with one swap, and running nodes
 find that out when they next need to. The command refuses while an earlier build has an open term, which it tells by that term's empty mark in `members/`.

@@ -1,6 +1,6 @@
 # flood_refuses_the_innocent: in a flood, a calm tenant's requests can be shed
 
-**Status:** open for calm tenants. It does not befall a step of a transaction. **Kind:** broken promise (D70). **Found by** a review of the shedding.
+**Status:** fixed by [tickets](../tickets.md): a tenant's only request is held until the door is wholly full, and the first test below passes. The rest describes the lanes. **Kind:** broken promise (D70). **Found by** a review of the shedding.
 
 **Steps.** The report dates from when a request was shed before its body was read. Today only a known retry is, and no step is remembered as one. `a_step_of_a_transaction_is_never_shed_however_late_it_is_read` pins that, and needed no change to the code.
 

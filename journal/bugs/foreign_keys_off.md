@@ -1,6 +1,6 @@
 # foreign_keys_off: a rebuild of a table deleted every child row, after a pragma that had been forgotten
 
-**Status:** fixed, but for the two cases that [one rule](#one-rule) names. The sections before [the last fix](#the-last-fix) describe mechanisms that have been removed. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed, but for [a remnant with a proof](#the-sequel-of-an-off). The earlier sections describe mechanisms that have been removed. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** Python's `libsql` sent `PRAGMA foreign_keys=OFF` and closed its stream in one pipeline, and was told OK. The DROP on its next stream cascaded.
 
@@ -78,3 +78,23 @@ A client whose address has changed could never end its own `OFF`, nor could an o
 `PRAGMA foreign_keys = 256` was suspected of being read differently from SQLite. This SQLite also takes it for on, as `the_pragmas_value_is_read_as_sqlite_reads_it` checks.
 
 The simulator's `another_clients_on_does_not_end_an_off_of_the_same_subject` shows what is left, and is expected to fail.
+
+## The sequel of an OFF
+
+In format 5 the list is an entry of the request's own commit, and has an item for each client, with hashes of its connection and its token. An `ON` ends an item only by the same stream or connection,
+or with the same token once that has dropped or altered a table, or if the `OFF`'s own script failed. `PRAGMA roost_forget_offs` ends all of a caller's.
+
+| option, weighed on paper | result |
+|---|---|
+| Only the same stream, or a token marked as one client's | `drizzle-kit push` sends each statement on a stream of its own, so every migration would leave the application's cascades refused. |
+| Only the same connection | A pool or a load balancer spreads one migration over several. |
+| Any `ON` after any commit | The application that shares the token commits all the time. |
+| Count `OFF`s and `ON`s | A migration that is aborted and run again would leave one for good. |
+
+**Test.** `another_clients_on_does_not_end_an_off_of_the_same_subject` now holds, and `an_on_ends_an_off_only_by_its_connection_or_after_a_migration` has each rule across failovers.
+
+**Cost.** A program that sends `OFF` and `ON` by different connections, with no migration between, has its cascades refused until it forgets the `OFF`. The error names that remedy.
+
+**The remnant, and why.** Take `OFF`, an `ALTER TABLE`, `ON` and a cascading `DELETE`, with one token and each on a connection of its own. In one history a migration tool sent the first three and the application the last, which must cascade.
+In the other a second client sent the `ON`, and the first wants its children kept. The node gets the same bytes by the same connections, so one answer is wrong, and to refuse would stop every application after every migration.
+The same holds for any two clients that a proxy puts on one connection. A subject for each client ends it.

@@ -18,7 +18,7 @@ After a failed `commit()`, Python's client believed that its transaction was ope
 Two forms were left. The first comes from libSQL's Rust client, which Python's and npm's `libsql` wrap, and which names itself in its requests.
 
 **A program caught the error of a statement that was prepared before its `BEGIN`, and went on.** Its earlier writes were lost, and its later ones committed singly. By its source, the client drops its baton after any reply to
-a pipeline with a close, but keeps it if the request fails as a whole. So that request now gets a 400 before anything runs (`sql/unasked_close.rs`), and the transaction goes on.
+a pipeline with a close, but keeps it if the request fails as a whole. So that request now gets a 400 before anything runs (`request/unasked_close.rs`), and the transaction goes on.
 
 **A setting or a TEMP trigger from an earlier pipeline was dropped silently with the `COMMIT`.** The statement before that client's close now fails while either is in force, and nothing commits.
 So does the `COMMIT` of `@libsql/client`, if its transaction made that state. It is known by asking for no rows, and fails whether or not the close has come, which on a socket is a matter of timing.

@@ -14,4 +14,6 @@
 
 **Cost.** The first fork of such a state reads its index.
 
-**What is left.** A fork that an earlier release has made is never purged. `tests/repro/fork_keeps_merged_words.py` shows that, and is expected to fail.
+**What is left.** A fork that an earlier release has made is never purged. `tests/repro/fork_keeps_merged_words.py` showed that.
+
+The script is gone, since CI no longer builds `f8073616`.

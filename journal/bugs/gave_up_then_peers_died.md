@@ -18,7 +18,7 @@ Now a node that gave up looks at its peers' logs as soon as none answers (`failo
 Such a node pings its peers twice a second, and behind a partition it looks at their logs every ten seconds or so.
 
 **More than six peers.** It first did none of that for them, since it could not bear their load. But it joined and sealed them all the same, only later: after 45.6 s with eight peers and a route that adds 1.3 s.
-Now it judges up to 24, and looks less often if they are many. That case takes about 22 s, since eight seals share its route, and `so_does_one_that_had_eight_peers_and_a_slower_route` is expected to fail.
+Now it judges up to 24, and looks less often if they are many. That case takes about 20 s, since eight seals share its route. With sixteen peers it is late, and `so_does_one_that_had_sixteen_peers_and_a_slower_route` is expected to fail.
 With 1 s added it is in time: `so_does_one_that_had_eight_peers`. Peers beyond 24 wait for an ordinary failover after that.
 
 **A record read too soon.** The node learnt that it had given up from the note in its term's record, which it could read before its sealer had written one. It then did none of this, and took 41.7 s.

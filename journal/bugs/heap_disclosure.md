@@ -12,7 +12,7 @@ the text's buffer. And the node's allocator hands out memory as its last user le
 That does nothing about a read beyond a block, or of a stack.
 
 **Test.** `concat_reads_no_further_than_the_text_of_a_blob_in_utf_16` in `crates/engine/tests/engine/import.rs`, and `no_block_shows_what_was_in_its_memory_before` in
-`crates/engine/src/vfs/arena.rs`. Both failed before the fix. Over a million random calls of every function, in all three encodings, under AddressSanitizer and with marked memory, showed no other such read.
+`crates/engine/src/fiber/arena.rs`. Both failed before the fix. Over a million random calls of every function, in all three encodings, under AddressSanitizer and with marked memory, showed no other such read.
 
 **Cost.** One more patch, and the zeroing. In four pairs of runs of `commit_cost` on a busy machine, a small append took 17 to 19 µs without it and 18 to 24 µs with it. An update and a read showed no difference beyond the noise.
 

@@ -1,6 +1,6 @@
 # hole_passes_for_the_end: 32 removed segments in a row ended a log without an error, though later ones named them
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if the hole ends the ring's first round, and nothing can be read of any segment after it. **Kind:** lost data. **Found by** an attack on the fix of [restart_claims_late](restart_claims_late.md).
+**Status:** fixed, by [placeholders](../placeholders.md). What follows is the story before those. **Kind:** lost data. **Found by** an attack on the fix of [restart_claims_late](restart_claims_late.md).
 
 **How it showed.** In the simulator a node wrote 70 segments and died, and cells 1 to 39 were removed before its seal. The successor served the database without its acknowledged rows, and an export from the bucket read the same.
 

@@ -1,6 +1,6 @@
 # keys_lost_with_damage: a repeat applied again once its damaged database had been restored or deleted
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) in that a reply that the damage destroyed cannot be given again. **Kind:** wrong answer. **Found by** someone who showed it in the simulator; it is not recorded who.
+**Status:** fixed; [closed as a limit](../../docs/internals/damage.md#limits-of-the-assumptions) in that a reply that the damage destroyed cannot be given again. **Kind:** wrong answer. **Found by** someone who showed it in the simulator; it is not recorded who.
 
 **How it showed.** In the simulator: a keyed write, a checkpoint, a flipped bit in the database's record, an import of its backup, and a repeat of the write within its ten minutes.
 In the same way a repeated import undid the restore, and a repeated `COMMIT` was told that it had not committed.
@@ -53,3 +53,11 @@ A wall clock that is over ten minutes ahead of the replacing node's ends a notic
 **A proxy's own copy.** Our clients took a new key whenever no attempt of theirs was in doubt. But a proxy may have sent a copy unasked, which applied before the damage. The refusal now says how old the notice is.
 A client whose call is older than that, and whose reply may have come through a proxy, reports an unknown outcome. It compares two lengths of time, so its clock need not be right.
 See `test_a_write_whose_key_was_lost_between_two_copies_of_a_proxy_does_not_apply_again`, and its twin in TypeScript. An owner of an earlier release gives no age.
+
+## The proof, in full
+
+Let a keyed `INSERT ... RETURNING random()` be answered, and checkpointed, so that the log has dropped its commit and only the record holds its reply. Two histories differ only in the number that was returned.
+Overwrite that record with the same garbage in both, and restore the database from a backup that is older than the write. Every object in the bucket that depends on the number is now gone or, being encrypted under a key that only the record held, unreadable.
+Replace the nodes. Any node's answer to the repeat is a function of what it can read and of the request, which are the same in both histories, so it differs from the first reply in at least one. An error is the only answer that is wrong in neither.
+
+In format 5 the notice is a field of the record, and no longer an idempotency record. The double write through an owner of an earlier release has gone with those releases.

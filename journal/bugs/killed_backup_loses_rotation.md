@@ -1,10 +1,14 @@
 # killed_backup_loses_rotation: a killed backup lacked contents that had moved between two names in use
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** `previous` was deleted, `current` was forked to it, and `current` was deleted and written again. A run was killed while it uploaded `previous`. The backup had those contents under neither name.
 
 **Cause.** Both replacements were [held back](backup_misses_a_rename.md), and then applied side by side. The small one landed first, and deleted the only copy.
+
+**Fix.** [Generations](../generations.md). A run changes nothing that a restore sees until its manifest is written, so no order of copies matters. `contents_that_change_places_are_both_in_the_backup_at_every_moment` now holds.
+
+## Before generations
 
 **Fix.** `Passes::apply` in `backup/passes.rs` copies a fork before any database whose layers it has on loan.
 A fork with nothing on loan does not name its source, but it was made before that source was replaced. So replacements are also applied in the order of their times, in up to 16 steps.

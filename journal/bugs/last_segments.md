@@ -1,6 +1,6 @@
 # last_segments: the removal of a dead node's last segments lost their commits without an error
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) until a log has gone round once. **Kind:** lost data. **Found by** the review of `b536d18`.
+**Status:** fixed, but for a remnant with a proof, by [placeholders](../placeholders.md), and by seals that name their slots. What follows is the story before those. **Kind:** lost data. **Found by** the review of `b536d18`.
 
 **How it showed.** The last cells of a log that had gone round its ring were deleted between the kill and the seal. The successor served the database without an
 acknowledged row, and `verify` passed.

@@ -7,7 +7,7 @@ So it was with a late segment, pack or overflow object of a swept term, and with
 
 **Cause.** The only search came six minutes after the write. A first fix repeated it for a day, but from the memory of the node that had deleted the database, and only for layers.
 
-**Fix.** The searches that are still to come are now [notes in the bucket](../../docs/design.md#garbage), which any node acts on. A database that was deleted or replaced keeps its GC intent, and a dead term its place among the members,
+**Fix.** The searches that are still to come are now [notes in the bucket](../../docs/internals/design.md#garbage), which any node acts on. A database that was deleted or replaced keeps its GC intent, and a dead term its place among the members,
 until its note has landed. For whatever is later than the last of those, or has none, a scrubber goes round the bucket at a fixed pace. Both only start the searches that a sweep makes.
 
 **Test.** In the simulator's `deletion.rs`: `a_deleted_layer_goes_again_although_the_node_that_deleted_it_has_ended`, and `a_late_layer_goes_as_soon_from_a_large_bucket_whenever_the_node_that_deleted_it_ends`, where the scrubber is too slow to help.

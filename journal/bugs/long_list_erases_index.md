@@ -13,7 +13,7 @@ So a merge wrote a NULL, and deleted the segments that it had read.
 
 **Cost.** One more patch. Such a table can still be read, but refuses each write that needs that merge. That takes about 16 million occurrences of one term or indexed prefix.
 A merge that passes the limit on a transaction's pages is refused likewise, and by reading so is one that passes a statement's time.
-The way out is to [copy the rows to FTS5](../../docs/api.md#sql): `a_search_table_that_cannot_be_merged_can_be_moved_to_fts5`. That also worked on a real node, with sixteen rows of 4.8 MB.
+The way out is to [copy the rows to FTS5](../../docs/sql.md): `a_search_table_that_cannot_be_merged_can_be_moved_to_fts5`. That also worked on a real node, with sixteen rows of 4.8 MB.
 An index that was damaged before the fix stays so, and `integrity_check` shows it.
 
 **What failed.** Lifting the limit for the module's own writes was rejected by reading: `VACUUM` could not copy such a row, and a root that large could not be read.

@@ -5,7 +5,7 @@
 **How it shows.** A node was cut off from the bucket while the whole bucket lost three replies in ten. It was neither sealed nor handed over, and its databases took no write until the cut had healed, though the rest of the fleet went on committing.
 With a cut of 40 s they waited 40 to 42 s, on `b4674ab` and on `001e154`. With no lost replies they waited 7 s. Nothing was lost.
 
-**Cause.** Lost replies failed the peers' [trials](../../docs/design.md#gray-failures) too, which excused the owner's silence as a fault of the whole bucket.
+**Cause.** Lost replies failed the peers' [trials](../../docs/internals/design.md#gray-failures) too, which excused the owner's silence as a fault of the whole bucket.
 
 **Fix.** Silence is measured by [the watcher's own progress](../progress-clock.md), and a failed trial excuses only a log whose ring is full. The same cut now costs 13.5 s.
 

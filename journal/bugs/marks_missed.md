@@ -1,6 +1,6 @@
 # marks_missed: two workloads miss their marks of 4 s
 
-**Status:** open. **Kind:** a missed mark of speed. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** those two meet their marks [in shortened runs](../wills.md#measured) on 16 cores each. `zone-loss` misses its aim of 5 s. **Kind:** a missed mark of speed. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** `freeze` waits 4.55 s, and `power-cut` 4.09.
 

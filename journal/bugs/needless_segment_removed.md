@@ -1,6 +1,6 @@
 # needless_segment_removed: the removal of an old segment put all of a node's databases out of reach for good
 
-**Status:** fixed for a shutdown; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) after a crash, where only an export saves them. **Kind:** lost data. **Found by** an attack on the fix of [last_segments](last_segments.md).
+**Status:** fixed for a shutdown; [closed as a limit](../../docs/internals/damage.md#limits-of-the-assumptions) after a crash, where only an export saves them. **Kind:** lost data. **Found by** an attack on the fix of [last_segments](last_segments.md).
 
 **How it showed.** Since the fix of [last_segments](last_segments.md), an empty cell is a loss. If it had held only a needless segment, no segment exists that would mend it. Every
 commit was in the bucket, and neither a node nor `export --bucket` would read one. That happened even when the node was shut down in order.

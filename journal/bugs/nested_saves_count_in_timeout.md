@@ -1,6 +1,6 @@
 # nested_saves_count_in_timeout: a stall timed out the node that called a task or a subgraph
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
+**Status:** fixed. **Kind:** wrong answer. **Found by** a tester of the savers' fixes.
 
 **How it showed.** A node with a `timeout` and a retry policy called two tasks. The first one's save stalled, the node timed out, and its retry ran that task again.
 
@@ -22,5 +22,6 @@ A queue that a node began has that context as well, so its saves can lengthen th
 [A busy step then never timed out](busy_step_never_times_out.md), which is worse.
 A clock for each task of the step was ruled out by reading: a task that had queued behind a stalled one would have counted that stall.
 
-**What is left.** A graph's step timeout, which retries nothing, counts the waits. `test_a_stalled_save_does_not_count_in_a_steps_timeout` is expected to fail, as is its twin in `attempts.test.ts`.
-A tester's stall_times_out_error_handler is the same: the wait for an error's save, before its handler, counts too.
+**Fourth fix.** A step has that clock again, with a bound: it is excused its longest wait, which the client's deadline bounds, and 10 s of others.
+A flat bound of one deadline would have let a busy step with a timeout of 1 s run for a minute. The longest wait alone would not cover two stalls.
+`test_a_stalled_save_does_not_count_in_a_steps_timeout` and `test_so_does_one_whose_tasks_are_always_waiting_for_a_save` now both pass.

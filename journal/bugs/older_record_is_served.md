@@ -1,6 +1,6 @@
 # older_record_is_served: an older copy of a database's record was served as its latest state
 
-**Status:** fixed on a node that has written a later one; open on every other. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
+**Status:** fixed in format 5, but for [a remnant](../catalogue.md#what-is-left-and-why). **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
 
 **How it showed.** The record of a sleeping database was replaced by a copy from an earlier sleep. The node that had just put it to sleep served the older rows, and gave out the later `txid`s again.
 
@@ -15,10 +15,15 @@ An older copy of a dead *term's* record was tried too, 5 to 200 s old, after a c
 
 **Cost.** Up to a hundredth of a node's memory, outside its ledger, and no request. A name whose record and marker were removed by hand, and which started again elsewhere, answers `DAMAGED` at its earlier owner while its `txid` is lower than before.
 
-**What is left.** A node that has restarted, or never had the database, serves the older copy. `a_record_that_is_set_back_is_refused_by_a_node_that_never_had_it` is expected to fail.
+**What is left.** A node that has restarted, or never had the database, serves the older copy. `in_format_4_a_record_that_is_set_back_is_refused_by_a_node_that_never_had_it` is expected to fail.
 
 **Why no fix is possible in this format.** Once a log has dropped a database's commits, no object but the record says that this database had a later wake. The terms count wakes, but only for all databases together, and only `verify` can add those up.
 So a node that reads any bounded part of the bucket sees what it would see had another database been woken instead.
 
 **What a new format could do.** Each release would write its epoch and `txid` into the creation marker, after the record's swap, and each wake would read the marker beside the record. That is a write more for each sleep and a read more for each wake, with no further round trip.
 It would notice a record that is set back alone. It would not notice a restore that takes the marker too, nor `aws s3 sync`, which copies `births/` before `entities/`. No layout can notice that all of a bucket was set back.
+
+## In format 5
+
+[The catalogue](../catalogue.md) has an epoch that each record has reached. The sections above describe format 4.
+`a_record_that_is_set_back_is_refused_by_a_node_that_never_had_it` now holds. `catalogue.rs` among the scenarios has an entry that is only in a run, and a dead owner's record that is put back before its sweep.

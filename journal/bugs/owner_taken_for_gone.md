@@ -7,7 +7,7 @@ The database was deleted, and the owner thawed and acknowledged a write to it.
 
 **Cause.** A sealer left a slot that it could not read as it was, so *sealed* did not mean *fenced*. The replacement made up for that by guessing whether the owner lived.
 
-**Fix.** The guess is gone, and a seal always fences ([the design](../../docs/design.md#lost-segments) has the argument). Before an owner may use a slot, its record announces the version of the old segment there.
+**Fix.** The guess is gone, and a seal always fences ([the design](../../docs/internals/damage.md#lost-segments) has the argument). Before an owner may use a slot, its record announces the version of the old segment there.
 A sealer that cannot read the slot swaps a seal in on that version, which wins only if the slot is free, and so destroys nothing. An owner that replaces any other version
 counts its segment only after it has found its term still open. Nothing here rests on a clock.
 

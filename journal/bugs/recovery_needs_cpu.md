@@ -1,6 +1,6 @@
 # recovery_needs_cpu: a fleet with little CPU to spare is late to work off a fault's backlog
 
-**Status:** open. **Kind:** broken promise (P5). **Found by** the lab's workloads, on few cores.
+**Status:** fixed in part by [tickets](../tickets.md), with which the test below passes. The three workloads have not been run again. **Kind:** broken promise (P5). **Found by** the lab's workloads, on few cores.
 
 **How it showed.** `brownout` waited 45.7 s, `hot-kill` 32 and `partitions` 21.9.
 
@@ -35,4 +35,4 @@ Three real nodes of a development build shared one core, of which they used 0.7 
 **None was kept.** None ends the backlog in time, and those that shorten it make new commits wait. The simulator's goodput after the stall is 138 to 147 commits a second in all of them.
 A node that is busy for a part *u* of its time needs about *u* / (1 − *u*) seconds, less what batches save, for each second of a stall, unless new requests wait too.
 
-**Test.** `a_fleet_with_little_cpu_to_spare_has_served_a_stalls_backlog_within_20_s`, in the simulator's `overload.rs`, is expected to fail. It plays a stall of 15 s, and not a failover. With an eighth less load it passes.
+**Test.** `a_fleet_with_little_cpu_to_spare_has_served_a_stalls_backlog_within_20_s`, in the simulator's `overload.rs`, was expected to fail, and now passes. It plays a stall of 15 s, and not a failover. With an eighth less load it passes.

@@ -1,6 +1,6 @@
 # refill_from_another_task: a wrapper that works in tasks of its own let the SDK clear a session and refill it
 
-**Status:** fixed; the last section has what a store of the application's must still do itself. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
+**Status:** guarded; the last section says how. **Kind:** lost data. **Found by** [an attack on keys, tokens and clients](../attack-on-keys-tokens-and-clients.md).
 
 **How it showed.** A wrapper between the compaction and the session called it through `asyncio.create_task`, another thread or a queue. The compaction deleted the database, with a turn that another worker had just added.
 So did a subclass whose `clear_session` left its caller's context. Where the clear was refused, the SDK's attempt to undo it could put back a conversation that another worker had cleared.
@@ -65,3 +65,10 @@ An unrelated store of the application's own class is refused too if it shares an
 |---|---|
 | Destroy nothing until a replacement is durable: a clear renames the table, and the next addition drops it | The expected failure still fails. A reader cannot know whether to show the kept items, which is the argument above again. And 13 tests fail: among other things an erased conversation stays in the bucket, and a token that may not delete can empty a session. |
 | An object that has never been used clears only an empty session | The expected failure still fails, and so do 3 tests. It refuses `RoostSession(id, client).clear_session()`, the documented way to erase a conversation. A service would have to read first, and would then erase the same turns. |
+
+## A clear can be undone
+
+The proof under "Why the rest has no fix" stands: a deliberate clear and the first half of a compaction are the same call. But a clear used to delete the database with its history, so that nothing could bring the turns back.
+It is now one `DELETE` in one request, with the check for unseen items in its transaction, and a restore undoes it. `erase()` deletes the database. The guards above stay, since a refusal is better than a recovery.
+
+`test_a_service_that_dies_between_a_refills_two_calls_leaves_a_history_to_restore` replaces the expected failure. **Cost.** A cleared conversation stays in the history until that expires, and a token that may only send SQL can clear.

@@ -1,6 +1,6 @@
 # refused_segment_keeps_rows: deleted rows stayed in a living node's log, after two refused heartbeats
 
-**Status:** fixed for short refusals; open for those of half a minute in each round, or that a burst of commits follows. **Kind:** deleted data that stays. **Found by** a tester of the core.
+**Status:** fixed. **Kind:** deleted data that stays. **Found by** a tester of the core.
 
 **How it showed.** With real nodes, a database was deleted on an idle node. The bucket refused the write that would have replaced the segment with its rows, and again a round later. After 930 s the rows were still there.
 
@@ -18,3 +18,5 @@ The attack on the fix found that one refusal in each round is enough, if 30 comm
 `deleted_data_leaves_a_cell_that_is_refused_for_a_minute_in_each_round` is expected to fail.
 
 **What failed.** Nothing.
+
+**The end.** Nodes write no plain commit any more ([one old release](../one-old-release.md)), so no living log holds one. The expected failure went with its subject.

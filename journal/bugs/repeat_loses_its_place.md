@@ -6,7 +6,7 @@
 
 **Cause.** The writer's turn was a semaphore, which knows nothing of a waiter that has left.
 
-**Fix.** It is a queue ordered by when a request's first copy came (`pages/turn.rs`). A place is kept for 10 s, for at most 1,024 requests, and used once. A repeat is known by its key, or by its body if it has none: otherwise clients with keys would starve those without. A writer that gives up its stack to wait keeps its place too.
+**Fix.** It is a queue ordered by when a request's first copy came (`pages/queue.rs`). A place is kept for 10 s, for at most 1,024 requests, and used once. A repeat is known by its key, or by its body if it has none: otherwise clients with keys would starve those without. A writer that gives up its stack to wait keeps its place too.
 
 **Test.** `a_repeat_keeps_its_place_in_the_queue_for_the_writers_turn`, in the simulator's `repeats.rs`.
 

@@ -55,7 +55,7 @@ Attempts still failed in the 20th second in five of the six runs after, so the b
 
 **Test.** `in_a_restart_a_long_queue_of_claims_gives_up_least_to_a_503_and_its_log_most`, in `protocol`, is for the third.
 `a_node_that_restarts_seals_its_last_term_without_waiting_for_reads_that_it_does_not_need`, in the simulator, and
-`the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine, and is expected to fail now and then. `tests/repro/small_fault_workload.py` plays it on four cores, and is expected to fail.
+`the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_others_cannot_yet`, in `protocol`. They test the mechanisms. The 20 s are `tests/repro/fault_workload.py`, which needs a large machine, and is expected to fail now and then. `tests/repro/small_fault_workload.py` plays it on four cores, and holds in format 5, which has [wills](../wills.md).
 
 **Cost.** None seen for the first two. With the third, commits on a node that has just started wait up to a quarter of a second longer while its claims queue, and in the model a restart meets 2.9% of 503s in place of 2.4. The real runs above met slightly more too.
 

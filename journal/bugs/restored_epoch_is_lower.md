@@ -1,6 +1,6 @@
 # restored_epoch_is_lower: a restored fleet's epoch could be below the original's
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** reading.
+**Status:** fixed. **Kind:** wrong answer. **Found by** reading.
 
 **How it showed.** A database lost its record after the last backup, and was replaced. Its epoch in the original was then about 1.8 trillion, and in the restored fleet about 16 million. A stale worker outranked a new one.
 
@@ -17,4 +17,4 @@ To find them, the first run of this release reads every database's records once,
 
 **Limits.** A repair by a node of an earlier release counts from zero. That is its own code, which nothing stored can change.
 
-**The test of what is left.** `tests/repro/restored_epoch_is_lower.py` is expected to fail: a repair by `f8073616` takes the epoch from 8.8 trillion to 1.8.
+**The end.** No release that counts from zero runs beside this one, and none starts on format 5: see [one old release](../one-old-release.md). `a_node_without_the_switch_refuses_a_fleet_of_format_5` pins the refusal.

@@ -1,6 +1,6 @@
 # resumed_job_flags_the_middle: after several resumptions, a rerun of a job was skipped and exited 0
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
+**Status:** fixed; the last section says how. **Kind:** wrong answer. **Found by** the testers of `05a408a2`, as a lead.
 
 **How it showed.** A job was resumed twice with `--after`, and finished. A later run whose listing began at the database where the first resumption had begun skipped it, and exited 0.
 
@@ -17,3 +17,7 @@ Such a run now removes each flag as it passes, since an earlier database has the
 To look further at the end instead would wake every database that `--after` is there to spare.
 
 **Limits.** A flag still stays there if the user picks an `--after` beyond databases that have failed, so that the job has not really finished, or if the last run that passed it began with `--after` just before it.
+
+## The flags are deleted
+
+[A job no longer guesses](../refusing-guesses.md#jobs) whether a run is a resumption. With neither `--job` nor `--after`, a run that finds its mark anywhere does the rest and exits 1. The script's `passes-failures` case now holds.

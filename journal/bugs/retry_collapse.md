@@ -103,3 +103,5 @@ Giving some places to the oldest in the one queue served only tenants that had h
 [Two more causes](../holding-at-the-door.md#what-changed) were then found in fleets of many nodes. Calls that were sent back went round the windows, which is fixed. The windows' floor is lower, but 24 nodes that were far short of CPU still collapsed.
 
 [Ending an overload](../ending-an-overload.md) has the latest changes, their runs and their tests. What is left shows in `tests/faults/overload-small.toml`, which `tests/repro/small_fault_workload.py overload` plays, and that is expected to fail.
+
+Since tickets, [`spike`, `overload-many` and `stall-busy` are much worse](../final-figures.md#faults-and-overloads) than at `aa27ec44`. The cause is not known.

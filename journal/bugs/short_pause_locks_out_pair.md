@@ -7,8 +7,6 @@ That happened in 6 of 6 runs with a pause of 10 or 11 s, and in 4 of 6 with one 
 
 **Cause.** `114f5c7b`, the fix for [dead_sealer_replaced_late](dead_sealer_replaced_late.md), took a sealer for dead about 3 s sooner.
 
-**Fix.** That commit is undone. A longer pause still leads to [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md).
+**Fix.** That commit was undone. Since [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) was fixed, a node that has paused takes the fleet back, and the early look has returned.
 
-**Test.** `a_sealed_node_waits_out_a_short_pause_of_its_sealer`, in the simulator's `partitions.rs`.
-
-**Cost.** dead_sealer_replaced_late is open again.
+**Test.** `a_sealed_node_does_not_lock_out_a_sealer_that_has_paused`, in the simulator's `partitions.rs`.

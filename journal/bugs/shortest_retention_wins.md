@@ -1,6 +1,6 @@
 # shortest_retention_wins: one node's `--retain` destroyed the fleet's history
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** a review of the limits that the manual admitted.
+**Status:** fixed. **Kind:** lost data. **Found by** a review of the limits that the manual admitted.
 
 **How it showed.** A node with a shorter `--retain` expired the history of each database that it owned or visited. With `0`, one commit cleared it all.
 
@@ -16,4 +16,4 @@
 
 **What is left.** A short flag still applies if no node with a longer one starts in that time. For a lone node no fix exists: a restart with a shorter flag is how `f8073616` shortens the retention, so the mistake and the intent give the same bucket and the same flags.
 
-**The test of what is left.** `the_short_retention_of_a_first_upgraded_node_that_runs_alone_destroys_no_history`, in the simulator, is expected to fail. On real nodes, a second node with the short flag did not end the 15 minutes.
+**The end.** What is said above of upgrades no longer holds. No node starts in a fleet that ran without stored settings, until an operator has stated them: see [one old release](../one-old-release.md). `migrate`, in `stored_buckets.rs`, tries the lax flags on the bucket of each such release.

@@ -1,10 +1,14 @@
 # sibling_overwrites_backup: one restored fleet could overwrite another's backup
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** Production and staging were started on two backups of one fleet. Staging ran `roost backup` into production's backup. It exited 0, and replaced and deleted databases there.
 
 **Cause.** A backup's secret and lineage were both derived from the original's secret, so all of one fleet's backups shared them. And an equal secret passed for proof of ownership even where the target's `settings` named another fleet.
+
+**Fix.** [Generations](../generations.md). No run writes to a backup that an earlier release made, and every other backup names its fleet's place. The script now holds.
+
+## Before generations
 
 **Fix.** The first node on a backup draws a new lineage at random. What the target's `settings` name decides, and its secret counts only if it has none. Drawing the lineage when a backup is made was rejected, since the backups that exist would have kept the fault.
 

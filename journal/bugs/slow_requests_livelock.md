@@ -12,7 +12,7 @@ With two threads, all 2,000 databases were read in 114 s and were sound. That wa
 One that needs more is dropped, its work is lost, and its client sends it again. The small ones end and leave. Once all that are left need more than their share, none ever ends, though one after another they soon would.
 The window does not help, since it goes by the wait for a request's first turn, which an idle account gets at once.
 
-**Fix.** Admission control for [reruns](../../docs/scheduler.md#cpu), in `protocol::scheduler::cpu::reruns`. The owner remembers the account and the body's hash of a slow request that it dropped.
+**Fix.** Admission control for [reruns](../../docs/internals/scheduler.md#cpu), in `protocol::scheduler::cpu::reruns`. The owner remembers the account and the body's hash of a slow request that it dropped.
 When that comes again it needs one of four places for each thread, and if it is dropped even then, one of a set with one for each thread. The rest get 429 after a second, and have run nothing.
 
 That left two cases, which were mended later.

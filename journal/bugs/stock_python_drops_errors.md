@@ -1,6 +1,6 @@
 # stock_python_drops_errors: Python's `libsql` discards the errors of `Connection.executescript`
 
-**Status:** [fixed in part](#a-partial-fix); the rest is in the client. **Kind:** lost data. **Found by** the review of `f8073616`.
+**Status:** guarded; the last section says how. **Kind:** lost data. **Found by** the review of `f8073616`.
 
 **How it showed.** A script that was refused looks saved.
 
@@ -30,3 +30,10 @@ Nor of a script that is refused whole, as with 429, that the client refuses itse
 
 To answer `get_autocommit` with false would make `commit()` send a request. It was ruled out by reading: the client takes that answer only if its close succeeds, and then drops its baton.
 It would send no `BEGIN` before its next `INSERT ... RETURNING`, which would commit alone, and which no node could tell from one that is meant to.
+
+## A wrapper
+
+`roost.libsql.connect` takes the same arguments, and its connection's `executescript` goes through a cursor, which raises. `clients/python/tests/test_libsql.py` has a script that fails and one that reaches no node.
+
+**Why no node can do the rest.** If the connection is refused, no byte reaches any node, and the stock method returns as it does after a success. The program's state is then the same as if the script had been saved, whatever a node would have done.
+It has not been reported to the client's makers.

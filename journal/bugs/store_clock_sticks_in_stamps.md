@@ -1,6 +1,6 @@
 # store_clock_sticks_in_stamps: after the store's clock had been fast, a restore by time undid too much
 
-**Status:** partly fixed. **Kind:** wrong answer. **Found by** an independent tester, on `f8073616`.
+**Status:** fixed in format 5. **Kind:** wrong answer. **Found by** an independent tester, on `f8073616`.
 
 **How it showed.** The store's clock was ten minutes fast for one commit. With every clock right again, a restore to a second ago got 200 and also undid earlier commits.
 
@@ -8,7 +8,7 @@
 
 **Fix.** While the newest stamp is over a minute ahead, a time is refused with 400, and the message says to use a `txid`.
 
-**Test.** `no_time_names_a_state_while_the_stamps_are_ahead`. The script of this name wants the right rows, and is expected to fail.
+**Test.** `no_time_names_a_state_while_the_stamps_are_ahead`. The script of this name wants the right rows, or a refusal that changes nothing.
 
 **Cost.** No time names a state of that database until the clock has caught up.
 
@@ -19,6 +19,10 @@
 
 **What the refusal broke.** A node that had just joined judged stamps by its own clock. If that was slow, a good time got 400. Seed 248 of the simulator showed it. Such a request now waits for the first reading of the store's clock.
 
-**What is left** is a stretch in which the store's clock was steadily wrong, or whose jumps no running node saw. A time there is a time by that clock. Take two histories. In one, the store's clock is ten minutes fast for a commit at noon. In the other it is right, the commit is made at ten past, and the node's clock is slow.
-Both stamp the commit ten past, and if nothing else is written until then, they leave the same history. Five past must name the state after the commit in the first, and the state before it in the second.
-So a reader can neither answer nor know that it should refuse. A stamp that also held the node's own time would let it refuse in both, but that is a new layout, and would refuse the times of every node whose clock is wrong.
+**A store that was steadily wrong,** or whose jumps no running node saw, left no doubt. Take two histories. In one, the store's clock is ten minutes fast for a commit at noon. In the other it is right, the commit is made at ten past, and the node's clock is slow.
+Five past must name the state after the commit in the first, and the state before it in the second, and a lone node sees the same in both. So the only right answer is a refusal.
+In format 5 such a commit [keeps both times](../times.md#a-wrong-store), unless a peer's clock or the node's other one agrees with the store's, and the times between them are refused. The simulator's seeds of `--clocks` show it.
+
+**Its cost.** A fleet in which no node's clock is within 2 s of the store's has times refused that are nearer to a commit than that error. Its nodes say so in their logs.
+
+**What cannot be fixed.** If the store's clock and a node's are wrong by the same amount, everything that they can read or write is as if both were right and the commit was made at that time. A record of format 4 has no room for the second time, and earlier releases must still read it.

@@ -1,12 +1,12 @@
 # three_nodes_all_cut: three nodes that were all cut from each other stayed ready, and each served only its own databases
 
-**Status:** fixed for up to seven nodes, and for up to 25 if the side that clients reach has a quarter of them. **Kind:** hang. **Found by** an independent tester.
+**Status:** fixed. **Kind:** hang. **Found by** an independent tester.
 
 **How it showed.** Nobody was sealed, and some databases took no write for as long as the cut lasted.
 
 **Cause.** Only a majority could seal, or one of the only two nodes.
 
-**Fix.** One of three nodes that hears from neither peer leaves them 7 s of its own log's progress to seal it. If it is then still open and has clients, it seals them. Lower terms go first, 2 s apart.
+**A first fix.** One of three nodes that hears from neither peer leaves them 7 s of its own log's progress to seal it. If it is then still open and has clients, it seals them. Lower terms go first, 2 s apart.
 
 **Test.** The two tests `of_three_nodes_that_are_all_cut_from_each_other_…` in the simulator's `partitions.rs`.
 
@@ -24,5 +24,5 @@ Each begins by sealing the lowest term outside its side, and only the node that 
 **Up to 25 nodes.** A side with a quarter of the fleet may carry on too, so three zones that lose each other recover: `one_of_three_zones_that_are_cut_from_each_other_carries_on`. It also passed with 8 nodes in each.
 The cost is that the side then has up to four times its load.
 
-**What is left.** A smaller side still seals nobody, on purpose: it could not bear the load, and would lose the databases that it serves now. Nor does a minority of over 25 nodes, where a count is only a sample, and a true majority may need longer for its seals than a minority can wait.
-`of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on` is expected to fail.
+**Any fleet.** A smaller side still sealed nobody, nor did a minority of over 25 nodes, since no wait can show that there is no majority. The turns are gone: [each side states itself in the bucket](../sides.md), which shows that.
+The tests are `of_eight_nodes_that_are_all_cut_from_each_other_one_carries_on`, and `one_of_three_zones_carries_on_in_a_fleet_that_is_larger_than_its_panel` in `scale.rs`. A very small side may not bear the load that it takes.

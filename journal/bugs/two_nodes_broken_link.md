@@ -1,13 +1,13 @@
 # two_nodes_broken_link: a fleet of two with a broken link could keep the node that no client reaches
 
-**Status:** fixed; open for a database whose commits take over about 6 s to read. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
+**Status:** fixed. **Kind:** hang. **Found by** someone who worked on Roost; it is not recorded who.
 
 **How it showed.** Two nodes lost their link, and clients reached only one. Half of the time the other sealed it, and nobody was served while the fault lasted. If one node could not dial the other, its clients were refused half of the time.
 
 **Cause.** An even split went to the lower term, whatever else was true of its node.
 
 **Fix.** The two take turns to seal, 3.5 s apart: first those that a client has reached since the link broke, then those with an older request still waiting, each time the lower term first.
-A node with no clients seals nobody. The bucket is the witness, since a node that is still unsealed when its turn comes knows that the other had no earlier one (`protocol::suspicion::Tiebreak`).
+A node with no clients seals nobody. The bucket is the witness, since a node that is still unsealed when its turn comes knows that the other had no earlier one. The turns have since given way to [statements in the bucket](../sides.md), which keep that order.
 A node that cannot dial takes all the databases in this way, and the other forwards to it.
 
 If no call passes either way and clients reach both, one node is sealed and is not ready, as is any node that is cut off from a larger fleet. Only one node can own a database, and the other has no way to it.
@@ -27,5 +27,5 @@ Two real nodes, before those changes, were played through proxies that went sile
 The clients of the node that carried on waited 5 to 9 s, or 16 s for large messages. By reading, only a request that is routed to a database counts as a client, and no health check does. Any tenant's does, so one that reaches the cut-off node can tie the turns, and then the lower term wins, as it did before.
 Those changes were in turn only read. They move no more than the time of a seal. If only the node with the higher term finds the link late, both turns can fall together, and then each may seal the other.
 
-**What is left.** The late turn leaves about 6 s of P5's 20 to read a database's recent commits. With a cut in one direction and a read of 7 s, it is back after about 21 s:
-`so_is_one_of_a_fleet_of_two`, in the simulator's `large.rs`, is expected to fail.
+**A late turn** left about 6 s of P5's 20 to read a database's recent commits. With no turns, two nodes have [as long as more](failover_needs_bandwidth.md): `so_is_one_of_a_fleet_of_two`, in the simulator's `large.rs`.
+Only one node can own a database, so while the link is broken the other refuses its clients and is not ready.

@@ -1,6 +1,6 @@
 # txid_wrong_in_a_deploy: a repeat bore a later txid than its commit's
 
-**Status:** fixed in part. **Kind:** wrong answer. **Found by** reading.
+**Status:** fixed, up to [a chance and a proof](../incarnations.md). **Kind:** wrong answer. **Found by** reading.
 
 **How it showed.** An owner of format 3 or earlier answered a write, and a newer one its repeat. That bore the database's latest txid, so a restore to it gave a later state.
 
@@ -20,5 +20,7 @@ The skipped numbers get `HISTORY_EXPIRED`. The backup's own txid, which a read o
 The cost is that such txids do not fit in 32 bits, and that a wait after the backup's txid ends once with no change.
 Giving the lead in the backup itself was rejected: its txids would no longer show how recent it is, nor whether the original has gone back.
 
-**What is left of that.** Nothing is skipped for a name that is at txid 0 or missing in the backup, since 0 means a database that has never been written: `a_name_that_the_backup_lacks_gives_no_txid_that_the_original_gave` is expected to fail.
+**Since then** a restored or adopted fleet has [an incarnation](../incarnations.md), which covers names that the backup lacks, twin restores and copies. The scenario below holds.
+
+**What was left of the fixed skip.** Nothing was skipped for a name that is at txid 0 or missing in the backup, since 0 means a database that has never been written: `a_name_that_the_backup_lacks_gives_no_txid_that_the_original_gave` failed.
 Nor is it before format 4, whose records cannot keep the backup's txid, or if a node of an earlier release claims first.

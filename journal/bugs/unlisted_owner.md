@@ -1,6 +1,6 @@
 # unlisted_owner: an owner whose entry in `members/` was removed acknowledged writes to a deleted database
 
-**Status:** fixed; [closed as a limit](../../docs/guarantees.md#limits-of-the-assumptions) if its term's record and its registration are removed too. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
+**Status:** fixed in format 5. **Kind:** lost data. **Found by** an attack on the fix of [damaged_cannot_be_deleted](damaged_cannot_be_deleted.md).
 
 **How it showed.** In the simulator a living term's entry was removed, and its database's record was damaged. A node that started later deleted the database. The owner went on serving the old tables, and acknowledged a write to them.
 Without the damaged record, the two nodes merely did not know of each other.
@@ -23,10 +23,15 @@ The search now takes the latest 20,000 of them beside `terms/`, so such a term i
 `nor_if_only_its_registration_is_left` failed before.
 
 **What is left.** With its objects under `members/`, `terms/` and `peers/` all removed, only its log leads to the owner. It is the same for a node of a release that does not register, or one that has outlived 20,000 later terms.
-That owner stops at its next renewal, within about 4 s unless it is frozen or cannot reach `terms/`. The simulator's nodes do not register, so `nor_if_its_terms_record_is_removed_too` shows this, and is expected to fail.
+That owner stops at its next renewal, within about 4 s unless it is frozen or cannot reach `terms/`. The simulator's nodes do not register, so `nor_in_format_4_if_its_terms_record_is_removed_too` shows this, and is expected to fail.
 
 **What failed.** A build listed `log/` in place of `terms/`, and passed that test. But every term leaves 32 seals there for good, and a listing cannot be remembered from one attempt to the next.
 Taken page by page it ended for 2,000 terms, and never for 5,000. Ranges side by side would put that off, but each attempt would still list 32 times as many keys as now.
 So an old fleet could no longer restore a database after one loss, to guard against three at once. And with the log removed too, nothing at all would name the owner.
 
 **Attacked.** Writing the entry again was at first the whole fix. It left 5 s, or as long as the owner was frozen, and the simulator showed both. The search under `terms/` is newer than that attack, and has not run on real nodes.
+
+## In format 5
+
+A term enters itself in [the catalogue](../catalogue.md) as it joins, and leaves it at its last sweep. The search takes those terms too, so `nor_if_its_terms_record_is_removed_too` now holds.
+The term's first claims do not wait for that entry, which is sent out of turn, and takes a round trip or two unless its part is damaged. All three of its other objects would have to be removed in that time.

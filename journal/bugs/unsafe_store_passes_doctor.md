@@ -1,6 +1,6 @@
 # unsafe_store_passes_doctor: `doctor` passed three kinds of store that can lose commits
 
-**Status:** fixed for the stores that are known by name. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
+**Status:** guarded; the last section says how. **Kind:** lost data. **Found by** the review of `f8073616`, among the limits that the manual admitted.
 
 **How it showed.** `doctor` exited 0 on SeaweedFS with its defaults, which syncs nothing; on any bucket at Tigris, whose default gives stale reads across regions; and on a store that checks a large write's condition some time before the write takes effect.
 
@@ -32,3 +32,11 @@ Nor does a node hold large races, since a fleet that restarts waits for its prob
 Older pages of Tigris's manual offer a header, `X-Tigris-Consistent`, that sends a request to the leader. The present ones make consistency depend on the bucket's kind alone, and the header cannot be tested from one region, so nothing rests on it.
 
 **The test of what is left.** `no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic` is expected to fail. No test can show a false word of the operator's, since no request tells it from a true one, nor what needs a real cloud.
+
+## The first user checks the store
+
+The first node on a prefix, and the first backup into one, now hold races at each of `doctor`'s sizes, and store the verdict in `probes/verdict` ([the design](../refusing-guesses.md#the-stores-check)).
+`no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic` now holds, as does its twin for backups.
+
+**Proof for the rest.** Take two stores with the same code, of which one syncs before it answers and the other does not. Until the power fails, both answer every read from the same cache, so every sequence of requests gets the same replies. Time does not tell them apart, since a sync to a battery-backed cache is as quick as none.
+No check can therefore pass one and fail the other, or test an operator's `--store-is-configured`. Likewise a store whose conditions fail once in *n* races answers fewer races like a sound one, most of the time. A node holds ten, and `doctor` over two thousand.

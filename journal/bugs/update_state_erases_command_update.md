@@ -1,6 +1,6 @@
 # update_state_erases_command_update: an edit erased the update of a `Command` whose step had not ended
 
-**Status:** fixed in Python, and in part in JavaScript. **Kind:** lost data. **Found by** an independent tester.
+**Status:** fixed. **Kind:** lost data. **Found by** an independent tester.
 
 **How it showed.** A `Command` answered a node's first question and added a note, which `get_state` showed. `update_state` of another field then removed the note. LangGraph's own savers do the same.
 In JavaScript it took an edit whose config names the checkpoint. The same `Command`, sent again by id, then passed for [a copy](resent_command_counts_at_next_step.md), which was a regression.
@@ -18,4 +18,5 @@ An edit of an earlier checkpoint is a branch from before the update, so there th
 **Cost.** Python wraps two more of LangGraph's private functions. JavaScript runs the reducers of those updates once more. A program that made up for the loss, in its edit or with a `Command`, now [adds its update twice](edit_then_answer_by_id_doubles_update.md).
 If an earlier release's edit has erased an update, the same `Command` by id does not bring it back.
 
-**What is left.** In JavaScript an edit with no values and no node, or as `__input__`, still erases the update, and the same `Command` by id then passes for a copy. LangGraph has no path that applies pending writes for those, so beginning again does not help, and nothing else was tried. "an update is there after an edit with no values" is expected to fail.
+**Last fix.** In JavaScript an edit with no values, or as `__input__`, still erased the update. Now [an update is a revision of its checkpoint](../one-row-for-a-command.md), so an edit needs to know nothing of it, and the fix above is gone.
+A branch from that checkpoint has the update too. The test is "an update is there after an edit with no values".

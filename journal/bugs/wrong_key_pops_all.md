@@ -1,6 +1,6 @@
 # wrong_key_pops_all: one pop with the wrong key emptied an encrypted session
 
-**Status:** fixed in part. **Kind:** lost data. **Found by** an independent tester, by reading.
+**Status:** guarded; the last section says how. **Kind:** lost data. **Found by** an independent tester, by reading.
 
 **How it showed.** `EncryptedSession.pop_item` with another key removed every item, and returned `None`.
 
@@ -28,3 +28,11 @@ That loses data in plain use, so it was not kept. It also did nothing for the ot
 **Why that one has no fix.** A process with the wrong key sends the same pops as one with the right key whose items have all expired, or whose user removes them one by one. The session has no key, and must obey the latter two.
 
 `test_nor_from_a_process_that_has_not_imported_the_session` and `test_nor_if_its_worker_dies_before_it_has_put_an_item_back` are expected to fail.
+
+## The session asks for a key
+
+The argument above assumed that the session must obey a pop that shows no key. It need not. It now refuses to pop an item that is an encrypted envelope, unless the key of a pop that is under way in its process authenticates it.
+That replaces the search for the pop by its context or its id. Both expected failures hold. A service that pops for another process gets `ENCRYPTED_ITEM`, and passes `unchecked=True` once it has checked the key there. A plain pop is still one request.
+
+**What is left.** A wrapper that changes the items hides the envelope, so the session gets the same pop of the same bytes as from an application that stores such items itself, and must obey it.
+In a process that has imported `roost.agents` the item is put back. Otherwise, or after a death in between, each pop is a transaction that a restore undoes.

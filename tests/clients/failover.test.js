@@ -69,7 +69,7 @@ function writers(client) {
 describe("through a failover under load", { concurrency: true, timeout: 120_000 }, () => {
   for (const scheme of ["http", "ws"]) {
     test(`every acknowledged write is there once, over ${scheme}`, async (t) => {
-      const fleet = await startFleet({ withKeys: true });
+      const fleet = await startFleet({ withKeys: true, flags: ["--sqlite-vec"] });
       t.after(() => fleet.stop());
       const connect = (node) => {
         const client = createClient({ url: fleet.url("a", node, scheme), authToken: fleet.token("--db=a") });

@@ -1,4 +1,4 @@
-"""The README's first examples, and the query that `roost dev` prints, run as they are written."""
+"""The first examples of the README and of the stock clients' page, and the query that `roost dev` prints, run as they are written."""
 
 import re
 import subprocess
@@ -19,7 +19,8 @@ def run(language, source):
 
 
 def test_each_example_sees_the_notes_of_those_before_it(fleet):
-    readme = (HERE.parents[1] / "README.md").read_text()
+    readme, clients = ((HERE.parents[1] / page).read_text() for page in ("README.md", "docs/clients.md"))
+    readme = readme.partition("## An agent")[0] + clients
     # Only the ports differ, since 8080 may be in use on this machine.
     readme = re.sub(r"http://127\.0\.0\.1:808(\d)", lambda url: fleet.nodes[int(url[1])].url, readme)
     notes = []

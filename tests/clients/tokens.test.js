@@ -28,3 +28,36 @@ for (const scheme of ["http", "ws"]) {
     assert.deepEqual((await run(reader, "SELECT * FROM notes")).rows, []);
   });
 }
+
+test("a token's reads are those of its requests that ask for none", async () => {
+  const token = fleet.token("--db=reads", "--reads=provisional");
+  async function notice(headers) {
+    const send = (body) =>
+      fetch(`${fleet.url("reads")}v3/pipeline`, {
+        method: "POST",
+        headers: { Authorization: `Bearer ${token}`, ...headers },
+        body: JSON.stringify(body),
+      }).then((response) => response.json());
+    const { baton, notice } = await send({ requests: [{ type: "execute", stmt: { sql: "BEGIN IMMEDIATE" } }] });
+    await send({ baton, requests: [{ type: "close" }] });
+    return notice;
+  }
+  assert.equal(await notice({}), "provisional");
+  assert.equal(await notice({ "Roost-Read": "strict" }), undefined);
+});
+
+for (const scheme of ["http", "ws"]) {
+  test(`a provisional transaction that is lost cannot be rolled back (${scheme})`, async () => {
+    const name = `provisional-${scheme}`;
+    const authToken = fleet.token("--db", name, "--reads=provisional");
+    const client = createClient({ url: fleet.url(name, undefined, scheme), authToken });
+    const kept = await client.transaction("write");
+    await kept.execute("CREATE TABLE notes (body)");
+    await kept.commit();
+    const lost = await client.transaction("write");
+    await lost.execute("SELECT * FROM notes");
+    await fetch(`${fleet.nodes[0].url}/db/${name}`, { method: "DELETE", headers: { Authorization: `Bearer ${authToken}` } });
+    await assert.rejects(lost.rollback(), { code: "TRANSACTION_LOST" });
+    client.close();
+  });
+}

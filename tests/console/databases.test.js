@@ -222,6 +222,90 @@ test("paging back shows each row once, and neither bad text nor many columns hid
   assert.equal((await browse(page, "wide", "wide")).at(-1), "1999");
 });
 
+test("a query's rows are not shown again after a restore or a deletion", async (t) => {
+  const empty = await write("stale", "CREATE TABLE t (x)");
+  const page = await open(t, `${url}/#db/stale`);
+  const restore = () => fetch(`${url}/db/stale/restore`, { method: "POST", body: JSON.stringify({ txid: Number(empty) }) });
+  const remove = () => fetch(`${url}/db/stale`, { method: "DELETE" });
+  const fill = (word) => write("stale", `CREATE TABLE IF NOT EXISTS t (x); DELETE FROM t; INSERT INTO t VALUES ('${word}')`);
+  const replace = () => remove().then((reply) => fill("new").then(() => reply));
+  for (const [n, undo] of [restore, remove, replace].entries()) {
+    await fill("gone");
+    await run(page, `SELECT x, ${n} FROM t`, "1 row");
+    assert.ok((await undo()).ok);
+    await press(page, "Open");
+    await sees(page, "#outcome", "the database has changed");
+    assert.deepEqual(await cells(page), []);
+  }
+
+  await write("stale", "UPDATE t SET x = 'gone'");
+  const release = await holdBack(page, "slowly");
+  await run(page, "SELECT *, 'slowly' FROM t", "Running");
+  await page.getByRole("link", { name: "Fleet" }).click();
+  await Promise.all([page.waitForEvent("requestfinished", (sent) => sent.postData()?.includes("slowly")), release()]);
+  await remove();
+  await page.goBack();
+  await sees(page, "#outcome", "the database has changed");
+  assert.deepEqual(await cells(page), []);
+});
+
+test("paging skips no row when others delete, and says so where it cannot tell", async (t) => {
+  await write(
+    "moving",
+    `CREATE TABLE plain AS WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200) SELECT i FROM n;
+    CREATE TABLE shadowed AS SELECT i, 0 AS rowid FROM plain;
+    CREATE TABLE keyed (i, a COLLATE NOCASE, b, PRIMARY KEY (a COLLATE BINARY, b)) WITHOUT ROWID;
+    INSERT INTO keyed SELECT i, iif(i < 60, 'Z''', 'a') || char(0), i / 7.0 FROM plain;
+    CREATE VIRTUAL TABLE words USING fts5(i); INSERT INTO words SELECT i FROM plain;
+    CREATE TABLE base AS SELECT i FROM plain; CREATE VIEW seen AS SELECT i FROM base`,
+  );
+  const page = await open(t, `${url}/#db/moving`);
+  for (const table of ["plain", "shadowed", "keyed", "words"]) {
+    await browse(page, table, table);
+    await write("moving", `DELETE FROM ${table} WHERE i <= 10 OR i = 50`);
+    assert.equal((await browse(page, "Next", "rows 40 to 89"))[0], "51");
+    await write("moving", `DELETE FROM ${table} WHERE i <= 20`);
+    await browse(page, "Previous", "rows 1 to 29");
+    assert.equal((await cells(page, ":last-child"))[0], "49");
+  }
+  await browse(page, "seen", "seen");
+  await browse(page, "Next", "rows 51 to 100");
+  assert.equal(await page.locator("#pages .bad").count(), 0);
+  await write("moving", "DELETE FROM base WHERE i <= 10");
+  await browse(page, "Next", "rows may have moved");
+});
+
+test("a write whose reply was lost applies once when it is run again, even after a reload", async (t) => {
+  await write("lost", "CREATE TABLE t (x)");
+  const page = await open(t, `${url}/#db/lost`);
+  const insert = "INSERT INTO t VALUES (1)";
+  let losses = 2;
+  await page.route("**/pipeline", async (route) => {
+    if (!route.request().postData().includes(insert) || losses-- <= 0) return route.continue();
+    await route.fetch();
+    await route.abort();
+  });
+  await run(page, insert, "may or may not");
+  await run(page, "SELECT 1", "1 row");
+  await run(page, insert, "may or may not");
+  await page.reload();
+  await run(page, insert, /1 row changed.*ran once/);
+  assert.deepEqual(await browse(page, "t", "rows 1 to"), ["1"]);
+  await run(page, `${insert};`, /1 row changed[^,]*$/);
+  assert.deepEqual(await browse(page, "t", "rows 1 to"), ["1", "1"]);
+});
+
+test("a statement that fails says whether it kept rows", async (t) => {
+  await write("failing", "CREATE TABLE t (x UNIQUE); INSERT INTO t VALUES (0)");
+  const page = await open(t, `${url}/#db/failing`);
+  await run(page, "INSERT OR FAIL INTO t VALUES (1), (2), (0)", /UNIQUE.*changed 2 rows before it failed, and that stays/);
+  await run(page, "INSERT INTO t VALUES (3); INSERT OR FAIL INTO t VALUES (4), (0)", /Statement 2 of 2.*changed 1 row before/);
+  await run(page, "INSERT INTO t VALUES (5), (0)", /UNIQUE constraint failed: t.x$/);
+  await run(page, "INSERT INTO t VALUES (6); CREATE UNIQUE INDEX i ON t (x * 0)", /1 statement before it stay\.$/);
+  await run(page, "BEGIN; INSERT OR FAIL INTO t VALUES (7), (0); COMMIT", /did not commit\.$/);
+  assert.deepEqual(await browse(page, "t", "rows 1 to"), ["0", "1", "2", "3", "4", "6"]);
+});
+
 test("the fleet's own accounts are not among the heaviest databases", async (t) => {
   const idle = await startFleet({ size: 1 });
   t.after(() => idle.stop());

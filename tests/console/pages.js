@@ -19,7 +19,12 @@ export async function open(t, url, prepare = () => {}) {
   page.on("pageerror", (error) => complaints.push(error.message));
   page.on("console", (line) => /Security Policy|Trusted/.test(line.text()) && complaints.push(line.text()));
   page.on("request", (sent) => sent.url().startsWith(new URL(url).origin) || complaints.push(sent.url()));
-  t.after(() => page.close().then(() => assert.deepEqual(complaints, [])));
+  t.after(async () => {
+    // A route that is still answering a poll would throw once its page has closed.
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.close();
+    assert.deepEqual(complaints, []);
+  });
   await prepare(page);
   await page.goto(url);
   return page;

@@ -1,5 +1,5 @@
 """The checks of past.py. Each yields, for each case, whether it held and the line of the record that it is about. Each has a lie that it must catch."""
-import bisect, collections, copy, enum, functools, math, re
+import bisect, collections, copy, functools, math, re
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -7,10 +7,8 @@ from load import RETRY
 
 Cases = Iterator[tuple[bool, dict]]
 EXPORTS, CLOCK_SLACK_S, DELETION_S = ("export", "bucket_export", "final"), 0.01, 15 * 60
-# By then every node has read of an upgrade, and has claimed its databases again.
-UPGRADE_S = 60
+DOUBT_MARGIN_S = 4
 NOT_KEPT = ("HISTORY_EXPIRED", "NO_HISTORY")
-Why = enum.Enum("Why", "RIGHTLY EXPIRED_EARLY BEGAN_LATE")
 
 
 class Life(NamedTuple):
@@ -28,17 +26,10 @@ class Record:
         for e in self.kinds["bucket_export"]:
             e |= {"message": outputs[e["op"]], "code": "HISTORY_EXPIRED" if re.search("is not kept|keeps no earlier states", outputs[e["op"]]) else None}
         self.retain_s = self.kinds["load"][0]["retain_s"]
-        self.history_from = max((e["t0"] + UPGRADE_S for e in self.kinds["upgraded"]), default=-math.inf)
         self.births, self.deaths = {e["to"]: e for e in self.done("fork")}, {e["db"]: e for e in self.kinds["delete"]}
         self.makers = {e["state"]: e for e in self.done("write", "import")}
         for e in sorted(self.done("write", "import", "restore"), key=txid_of):
             self.commits[e["db"]].append(e)
-        # A database whose history has not begun gives its newest state as its oldest.
-        self.kept_from = collections.defaultdict(lambda: math.inf)
-        for e in self.done("extent"):
-            oldest, newest = ends_of(e)
-            if oldest < newest:
-                self.kept_from[e["db"]] = min(oldest, self.kept_from[e["db"]])
 
     def done(self, *kinds: str) -> list[dict]:
         return [e for kind in kinds for e in self.kinds[kind] if e["status"] == 200]
@@ -93,18 +84,14 @@ class Record:
             if (k := bisect.bisect_right(commits, ends_of(e)[0], key=txid_of)) >= 2:
                 yield e | {"point": {"txid": txid_of(commits[k - 2])}}
 
-    def why_not_kept(self, e: dict) -> Why:
-        """Only an upgrade lets a history begin late. If an extent shows that it began before a state was made, only expiry can take that out."""
-        if self.may_be_deleted(e["db"], e["t1"]):
-            return Why.RIGHTLY
-        if not e["point"]:
-            return Why.EXPIRED_EARLY
-        state = self.life_of(e)
-        if state.ended < e["t1"] - self.retain_s:
-            return Why.RIGHTLY
-        if not self.kinds["upgraded"] or self.kept_from[e["db"]] < state.txid:
-            return Why.EXPIRED_EARLY
-        return Why.RIGHTLY if state.made < self.history_from else Why.BEGAN_LATE
+    def is_time_in_doubt(self, e: dict) -> bool:
+        """A sealer cannot tell a stalled write from a hidden pause, so the manual lets it refuse the times of a fault."""
+        is_near = lambda fault: fault["t0"] - DOUBT_MARGIN_S <= e["point"]["at"] <= fault["t1"] + DOUBT_MARGIN_S
+        return "A clock may have been wrong" in (e.get("message") or "") and any(map(is_near, self.kinds["fault"]))
+
+    def may_have_gone(self, e: dict) -> bool:
+        """Whether the state that was asked for may have expired or been deleted. An upgrade excuses nothing."""
+        return self.may_be_deleted(e["db"], e["t1"]) or bool(e["point"]) and self.life_of(e).ended < e["t1"] - self.retain_s
 
 
 def ends_of(extent: dict) -> tuple[int, int]:
@@ -132,16 +119,12 @@ def exports_are_as_it_was_seen(r: Record) -> Cases:
 
 
 def nothing_expires_early(r: Record) -> Cases:
-    return ((r.why_not_kept(e) != Why.EXPIRED_EARLY, e) for e in r.refusals())
-
-
-def histories_begin_in_time(r: Record) -> Cases:
-    return ((r.why_not_kept(e) != Why.BEGAN_LATE, e) for e in r.refusals())
+    return ((r.may_have_gone(e), e) for e in r.refusals())
 
 
 def all_else_is_answered(r: Record) -> Cases:
     for e in (e for kind in (*EXPORTS, "restore", "fork", "write", "import", "describe", "extent", "delete") for e in r.kinds[kind]):
-        yield e["status"] == 200 or e["code"] in NOT_KEPT or e["status"] == 404 and e["kind"] != "delete" and r.may_be_deleted(e["db"], e["t1"]), e
+        yield e["status"] == 200 or e["code"] in NOT_KEPT or r.is_time_in_doubt(e) or e["status"] == 404 and e["kind"] != "delete" and r.may_be_deleted(e["db"], e["t1"]), e
 
 
 def forks_outlive_their_sources(r: Record) -> Cases:
@@ -193,8 +176,7 @@ def refused(requests: Iterator[dict]) -> tuple[dict, dict]:
 CHECKS: dict[Callable[[Record], Cases], Callable[[Record], tuple[dict, dict]]] = {
     writes_follow_the_state_before: lambda r: (r.makers[parent_of(r.done("write")[-1])], {"status": RETRY[0]}),
     exports_are_as_it_was_seen: lambda r: stale(r, [e for e in r.done("export") if "at" in e["point"]]),
-    nothing_expires_early: lambda r: refused(e for e in r.done("restore") if r.why_not_kept(e) == Why.EXPIRED_EARLY),
-    histories_begin_in_time: lambda r: (r.kinds["upgraded"][0], {"t0": r.kinds["load"][0]["t0"] - UPGRADE_S}),
+    nothing_expires_early: lambda r: refused(e for e in r.done("restore") if not r.may_have_gone(e)),
     all_else_is_answered: lambda r: (r.done("export")[0], {"status": 500, "code": "DAMAGED"}),
     forks_outlive_their_sources: lambda r: short_of_a_row(next(forks_outlive_their_sources(r))[1]),
     the_deleted_and_the_refused_are_absent: lambda r: (r.kinds["absent"][0], {"status": 200}),
@@ -208,8 +190,6 @@ def report(lines: list[dict]) -> bool:
     r, is_well = Record(lines), True
     assert not r.kinds["trouble"], f"A client of the checker failed: {r.kinds['trouble'][0]['text']}"
     for check, lie in CHECKS.items():
-        if check is histories_begin_in_time and not r.kinds["upgraded"]:
-            continue
         cases = list(check(r))
         broken = [e for held, e in cases if not held]
         print(f"{check.__name__}: {len(broken)} of {len(cases)} cases broken")

@@ -1,9 +1,9 @@
-"""Clients that name states by their txids: to wait for the next one and, where the fleet keeps history, to go back to an earlier one."""
-import json, os
+"""Clients that name states by their txids: to see which one a reply names, to wait for the next one, and to go back to an earlier one."""
+import json
 
-from load import CALM, HOT, LOOK, RETRY, Client, file_of, outcome, short
+from load import CALM, COUNT, GLANCE, HOT, LOOK, RETRY, Client, file_of, outcome, short, to_hrana
 
-HAS_HISTORY, WAIT_S = os.environ.get("ROOST_TEST_FORMAT") != "3", 1
+WAIT_S = 1
 SLOTS = "SELECT slot, body FROM t"
 
 
@@ -12,6 +12,18 @@ def follower(c: Client, db: str) -> None:
     while c.going(0.05):
         e = c.send(c.op("wait", db, "GET", f"/db/{db}?after_txid={txid}&wait={WAIT_S}s", keyed=False, after=txid))
         txid = e["got"][0]["txid"] if e["status"] == 200 else txid
+
+
+def bystander(c: Client) -> None:
+    """Changes nothing in a busy ledger, in each way that there is, and then looks. Others commit while it dawdles, or waits for the bucket."""
+    idle, failing, dawdle = "UPDATE head SET n = 0 WHERE n < 0", "INSERT INTO log(seq) VALUES (0)", COUNT.format("WHERE i < 20000", "count(*)")
+    while c.going(0.3):
+        db, keyed = c.rng.choice(HOT * 3 + CALM[:2]), c.rng.random() < 0.3
+        statements = c.rng.choice([[idle, LOOK], [failing, LOOK], ["UPDATE head SET n = n", LOOK], ["CREATE TABLE IF NOT EXISTS head(n)", LOOK],
+                                   ["BEGIN IMMEDIATE", LOOK, "COMMIT"], ["BEGIN IMMEDIATE", "DELETE FROM head", "ROLLBACK", LOOK],
+                                   ["BEGIN", GLANCE, dawdle, "COMMIT"], [dawdle, GLANCE]])
+        batch = {"baton": None, "batch": {"steps": [{"stmt": to_hrana(sql)["stmt"]} for sql in statements]}}
+        c.until(c.rng.choice([c.sql("aside", db, statements, keyed=keyed), c.op("aside", db, "POST", f"/db/{db}/v3/cursor", json.dumps(batch), keyed, sent=statements)]))
 
 
 def historian(c: Client) -> None:
@@ -54,4 +66,4 @@ def traveller(c: Client) -> None:
                 db, seen = fork, []
 
 
-JOBS = [("calm-ro", follower, db) for db in HOT + CALM[:4]] + ([("calm", historian)] * 4 + [("past", traveller)] * 8) * HAS_HISTORY
+JOBS = [("calm-ro", follower, db) for db in HOT + CALM[:4]] + [("calm", bystander)] * 6 + [("calm", historian)] * 4 + [("past", traveller)] * 8

@@ -1,7 +1,7 @@
 """In a rolling deploy, an owner of this release commits an admin token's keyed write and dies. An owner of the earlier release takes over,
 and answers the very same request with 400 IDEMPOTENCY_KEY_REUSED. The docs then advise a new key, under which it applies twice.
 
-Breaks D7. Needs $ROOST_OLD: the binaries of f8073616. The control's token has a subject.
+Breaks D7. Needs $ROOST_OLD: the binaries of the last release. The control's token has a subject.
 """
 import json, os, subprocess, sys, time
 from pathlib import Path

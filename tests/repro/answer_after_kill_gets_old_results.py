@@ -1,6 +1,6 @@
 """Told to pay A and B, a node pays A in a task, and its worker is killed. The thread still shows the question. A new answer, [B], gets A's receipt.
 `--control` raises in place of the kill."""
-import os, signal, sys
+import os, signal, sys, time
 from typing import TypedDict
 from fleet import Fleet, verdict
 
@@ -31,7 +31,7 @@ def node(_):
 
 
 def graph():
-    saver = RoostSaver(roost.Client(f"http://127.0.0.1:{fleet.ports[0]}"))
+    saver = RoostSaver(roost.Client(f"http://127.0.0.1:{fleet.ports[0]}"), lease_s=1)
     return StateGraph(State).add_node("node", node).add_edge(START, "node").compile(saver)
 
 
@@ -42,11 +42,13 @@ def in_a_worker(given):
         finally:
             os._exit(0)
     os.waitpid(worker, 0)
+    while graph().checkpointer.status("t") == "running":
+        time.sleep(0.1)
 
 
 in_a_worker({"receipts": {}})
 in_a_worker(Command(resume=["A", "B"]))
 is_faulty = False
 in_a_worker(Command(resume=["B"]))
-receipts = graph().get_state(thread).values["receipts"]
-verdict(all(it == f"receipt of {to}" for to, it in receipts.items()), f"the thread has {receipts}")
+receipts = graph().invoke(None, thread)["receipts"]
+verdict(receipts == {to: f"receipt of {to}" for to in "AB"}, f"the thread has {receipts}")

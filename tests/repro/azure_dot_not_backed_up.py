@@ -1,14 +1,14 @@
 """Azure drops the dots that end a blob's name, and a database's name may end in one. `acme-inc.` then takes and keeps writes,
 but its record is listed under another name. Listings and `verify` pass it over, and `roost backup` succeeds without it.
-With --earlier, the release in $ROOST_OLD creates the databases, under names that include one which is now refused.
+With --earlier, the databases are stored as an earlier release stored them, under names that include one which is now refused.
 With --crowded as well, that name follows five in its shard whose keys could also have lost a dot (azure_listing_drops_dots).
 """
-import http.client, http.server, json, os, re, subprocess, sys, threading
+import http.client, http.server, json, re, subprocess, sys, threading
 from datetime import datetime
-from pathlib import Path
 from urllib.parse import parse_qsl, quote, unquote, urlencode, urlsplit
-import fleet as harness
-from fleet import BIN, Fleet, free_port, rows, verdict
+from urllib.request import Request, urlopen
+import layout
+from fleet import BIN, KEYS, Fleet, free_port, rows, verdict
 
 CONTROL, EARLIER = "--control" in sys.argv, "--earlier" in sys.argv
 AZURE = {"AZURE_STORAGE_ACCOUNT_NAME": "x", "AZURE_STORAGE_ACCOUNT_KEY": "eA=="}
@@ -103,8 +103,10 @@ if EARLIER:
     names = sorted([*names, "acme-1.", "acme-inc", "acme-inc-2", "acme-inc...", "acme-inc.x", *(f"acme-inc-{i}." for i in range(8))])
     if "--crowded" in sys.argv:  # With a final dot or without, each of these hashes to the first shard.
         names = ["acme", "acme-18123", "acme-24091", "acme-27321", "acme-28335", "acme-31632", "acme-36359."]
-    harness.BIN = Path(os.environ["ROOST_OLD"]).resolve()
-fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
+    # A store that keeps the dots takes every name. They are dropped from its keys below.
+    fleet.start(0, env={**KEYS, "ROOST_TEST_FORMAT": "4"}, bucket="s3://repro/live")
+else:
+    fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
 fill = "CREATE TABLE t(x)", "INSERT INTO t VALUES ('paid')", f"CREATE TABLE u AS {rows(100, 3000)}"
 written = [name for name in names if fleet.sql(0, name, *fill) == (200, [[], [], []])]
 assert "acme" in written
@@ -112,7 +114,12 @@ if EARLIER:
     assert all(fleet.http(0, "GET", f"/db/{name}/file")[0] == 200 for name in written)  # This writes their layers.
     fleet.nodes[0].terminate()
     fleet.nodes[0].wait()
-    harness.BIN = BIN
+    store = f"http://127.0.0.1:{fleet.bucket_port}/repro"
+    urlopen(Request(f"{store}/live/home/place", method="DELETE"))  # No earlier release says where its fleet is.
+    for key in layout.sizes(lambda query: urlopen(store + query).read().decode()):
+        if key.endswith(".") and not CONTROL:
+            urlopen(Request(f"{store}/{key.rstrip('.')}", urlopen(f"{store}/{key}").read(), method="PUT"))
+            urlopen(Request(f"{store}/{key}", method="DELETE"))
     fleet.start(0, env=AZURE, endpoint=port, bucket="az://repro/live")
 listed = json.loads(fleet.http(0, "GET", "/db")[1])["databases"]
 if sorted(listed) != written:

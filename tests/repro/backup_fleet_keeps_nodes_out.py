@@ -31,7 +31,8 @@ assert "a backup" in advice, advice
 stopped = NODES if "stop every node" in advice else range(0)
 for node in stopped:
     stop(node)
-store("PUT", "/live/fleet", store("GET", "/vault/fleet"))
+fleet.restore("s3://repro/vault", "s3://repro/restored")
+store("PUT", "/live/fleet", store("GET", "/restored/fleet"))
 for node in stopped:
     fleet.start(node, bucket=LIVE)
 assert roost("verify").returncode == roost("backup", "--to", "s3://repro/vault").returncode == 0

@@ -1,8 +1,7 @@
 """The live prefix is put back from a copy that was made with every node stopped, as docs/bucket.md allows. `roost backup`
 compares only txids, so it then exits 0 and calls a database unchanged, though the backup has the abandoned rows and
 lacks the acknowledged ones. `--check-all` and `verify` pass too, and a restore loses those commits."""
-import http.client, re, subprocess, sys
-from urllib.parse import quote
+import http.client, subprocess, sys
 from fleet import BIN, KEYS, Fleet, verdict
 
 CONTROL = "--control" in sys.argv
@@ -29,10 +28,6 @@ def store(method, key, body=None):
     return reply.read()
 
 
-def keys(prefix):
-    return re.findall("<Key>(.*?)</Key>", store("GET", f"?list-type=2&prefix={quote(prefix)}").decode())
-
-
 def backup(*flags):
     return roost("backup", "--bucket", "s3://repro/live", "--to", "s3://repro/vault", "--endpoint", STORE, *flags)
 
@@ -45,12 +40,12 @@ def session(i, *statements):
 
 
 session(0, "CREATE TABLE t(x)", "INSERT INTO t VALUES ('first')")
-copy = {key: store("GET", "/" + key) for key in keys("live/")}
+copy = {key: store("GET", "/" + key) for key in fleet.keys("live/")}
 assert backup()[0] == 0
 if not CONTROL:
     session(1, "DELETE FROM t")  # The mistake, which the timer carries over.
     assert backup()[0] == 0
-    for key in keys("live/"):
+    for key in fleet.keys("live/"):
         store("DELETE", "/" + key)
     for key, body in copy.items():
         store("PUT", "/" + key, body)

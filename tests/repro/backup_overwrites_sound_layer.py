@@ -1,7 +1,7 @@
 """`roost backup` overwrites the backup's sound copy of a layer with the original's damaged one, if the database has had a
 `roost restore` since the last run. It says "the backup keeps any earlier copy", but the only sound copy is gone."""
-import http.client, json, re, subprocess, sys, time
-from urllib.parse import quote
+import http.client, json, subprocess, sys, time
+import layout
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 CONTROL = "--control" in sys.argv
@@ -28,10 +28,6 @@ def store(method, key, body=None):
     return reply.read()
 
 
-def keys(prefix):
-    return re.findall("<Key>(.*?)</Key>", store("GET", f"?list-type=2&prefix={quote(prefix)}").decode())
-
-
 def backup():
     return roost("backup", "--bucket", "s3://repro/live", "--to", "s3://repro/vault", "--endpoint", STORE)
 
@@ -52,7 +48,7 @@ if not CONTROL:
     code, text = roost("restore", "agent-7", "--txid", txid, "--url", f"http://127.0.0.1:{fleet.ports[0]}")
     assert code == 0, text
 
-[key] = [key for key in keys("live/") if "/layers/" in key and key.replace("live/", "vault/") in keys("vault/")]
+[key] = [key for key in fleet.keys("live/") if "/layers/" in key and layout.copy_of(key, fleet.keys("vault/"))]
 sound = store("GET", "/" + key)
 store("PUT", "/" + key, sound[:50_000] + bytes([sound[50_000] ^ 1]) + sound[50_001:])  # One bit, in the original only.
 

@@ -26,7 +26,7 @@ assert fleet.sql(0, "a", "CREATE TABLE t(x)", headers={"Authorization": "Bearer 
 if "copy" in sys.argv:
     fleet.nodes[0].terminate()
     fleet.nodes[0].wait()
-    for key in map(urllib.parse.quote, re.findall("<Key>live/(.*?)</Key>", store("GET", "/repro?list-type=2").decode())):
+    for key in map(urllib.parse.quote, re.findall("<Key>live/(.*?)</Key>", fleet.listing())):
         store("PUT", "/repro/vault/" + key, store("GET", "/repro/live/" + key))
     fleet.start(0, *keys, bucket="s3://repro/live")
 else:
@@ -34,6 +34,8 @@ else:
 stop = ("token", "revoke", token) if "copy" in sys.argv else ("tenant", "suspend", "acme")
 roost(*stop, "--url", f"http://127.0.0.1:{fleet.ports[0]}", "--token", admin)
 fleet.kill(0)
+if "copy" in sys.argv:
+    roost("fleet", "adopt", "--bucket", "s3://repro/vault", "--endpoint", f"http://127.0.0.1:{fleet.bucket_port}")
 fleet.start(1, *keys, bucket="s3://repro/vault")
 if "copy" not in sys.argv:
     token = roost("token", "create", "--db", "a", "--tenant", "acme")

@@ -1,7 +1,7 @@
 """`main` is backed up, imported anew, written, and only then forked to `scratch`. The bucket loses a layer that only `scratch` has.
 No later run copies `main`, which is sound, and none carries the deletion of `gone` over. `--control` damages nothing.
 With `record`, a database that was never forked or replaced, and is in the backup, has its record damaged: no deletion is carried over."""
-import http.client, json, re, sqlite3, subprocess, sys, time
+import http.client, json, sqlite3, subprocess, sys, time
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 fleet = Fleet()
@@ -34,7 +34,7 @@ if "record" not in sys.argv:
     for i in range(30):  # Until it has a layer of its own.
         assert fleet.sql(0, "scratch", f"CREATE TABLE own{i} AS " + rows(300, 10000))[0] == 200
         time.sleep(1)
-        if "layers/scratch/" in store("GET", "/repro?list-type=2&prefix=live/"):
+        if "layers/scratch/" in fleet.listing("live/"):
             break
     else:
         raise RuntimeError("no layer")
@@ -42,7 +42,7 @@ assert fleet.sql(0, "main", "CREATE TABLE precious(x)")[0] == 200
 assert fleet.http(0, "DELETE", "/db/gone")[0] == 200
 fleet.nodes[0].terminate()
 fleet.nodes[0].wait()
-for key in [] if "--control" in sys.argv else re.findall("<Key>(.*?)</Key>", store("GET", "/repro?list-type=2&prefix=live/")):
+for key in [] if "--control" in sys.argv else fleet.keys("live/"):
     if "record" in sys.argv and key.endswith("entities/plain"):
         store("PUT", "/repro/" + key, b"garbage")
     if "layers/scratch/" in key:

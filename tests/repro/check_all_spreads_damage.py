@@ -1,6 +1,7 @@
 """A layer has several parts. One is damaged in the backup and another in the original, so each can be repaired from the other. `roost backup --check-all`,
 the manual's remedy for the first, overwrites the backup's sound part with the original's damaged one. Then no sound copy of it is left anywhere."""
 import http.client, re, subprocess, sys
+import layout
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 CONTROL = sys.argv[2:] == ["--control"]
@@ -26,9 +27,10 @@ def damage(path):
 assert fleet.sql(0, "agent-7", "CREATE TABLE t(x)", f"INSERT INTO t {rows(1500, 4000)}") == (200, [[], []])
 assert fleet.http(0, "GET", "/db/agent-7/file")[0] == 200  # This makes a checkpoint, as falling asleep would.
 assert roost("backup", "--bucket", "s3://repro", "--to", "s3://vault").returncode == 0
-second, first = re.search(r"<Key>(([^<]*/layers/[^<]*)\.1)</Key>", store("GET", "/vault?list-type=2").decode()).groups()
-sound = store("GET", f"/vault/{second}")
+second, first = re.search(r"<Key>(([^<]*/layers/[^<]*)\.1)</Key>", fleet.listing()).groups()
 damage(f"/repro/{second}")
+second, first = (layout.copy_of(key, fleet.keys(bucket="vault")) for key in (second, first))
+sound = store("GET", f"/vault/{second}")
 if not CONTROL:
     damage(f"/vault/{first}")
 ran = roost("backup", "--bucket", "s3://repro", "--to", "s3://vault", "--check-all")

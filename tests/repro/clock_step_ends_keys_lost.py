@@ -22,7 +22,7 @@ assert fleet.sql(0, "db", "CREATE TABLE t(x)")[0] == pay() == 200
 backup = fleet.http(0, "GET", "/db/db/file")[1]
 fleet.nodes[0].terminate()
 fleet.nodes[0].wait()
-[record] = re.findall(r"<Key>([^<]*entities/[^<]*)<", fleet.http("bucket", "GET", "/repro?list-type=2")[1].decode())
+[record] = re.findall(r"<Key>([^<]*entities/[^<]*)<", fleet.listing())
 assert fleet.http("bucket", "PUT", f"/repro/{record}", fleet.http("bucket", "GET", f"/repro/{record}")[1][:-9] + b"bit rot!!")[0] == 200
 fleet.start(0, env=KEYS | faked)
 assert pay() == 500

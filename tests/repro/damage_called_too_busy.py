@@ -16,7 +16,7 @@ assert fleet.sql(0, "template", "CREATE TABLE t(x)", f"INSERT INTO t {rows(300, 
 assert fleet.http(0, "POST", "/db/template/fork", '{"to": "agent-7"}')[0] == 200
 assert fleet.sql(0, "agent-7", "INSERT INTO t VALUES (1)") == (200, [[]])
 fleet.kill(0)
-[layer] = re.findall("<Key>([^<]*/layers/[^<]*)</Key>", store("GET", "?list-type=2"))
+[layer] = re.findall("<Key>([^<]*/layers/[^<]*)</Key>", fleet.listing())
 store("DELETE", "/" + layer)
 ran = subprocess.run([BIN / "roost", "export", "agent-7", fleet.dir / "agent-7.sqlite", "--bucket", "s3://repro", "--endpoint",
                       f"http://127.0.0.1:{fleet.bucket_port}", *([] if sys.argv[2:] == ["--control"] else ["--txid", "1"])],

@@ -1,6 +1,5 @@
-"""What is left of dump_shifts_viewed_rows and dump_shifts_unchecked_search. A plain `.dump` renumbers a table, and nothing in the dump shows
-that its search table is joined to it by rowid. That has no content, or with `changed` it has text that was changed on its way in.
-The import is accepted, and a search finds its match's neighbour. Needs the sqlite3 command."""
+"""A plain `.dump` renumbers a table, and nothing in the dump shows that its search table is joined to it by rowid. That has no content,
+or with `changed` it has text that was changed on its way in. The import was accepted, and a search found its match's neighbour. Needs the sqlite3 command."""
 from fleet import *
 
 module = "fts5(words)" if "changed" in sys.argv else "fts5(words, content='')"

@@ -1,6 +1,6 @@
 """A plain `.dump` renumbers a table whose rowids an R-tree or a `vec0` table holds. `roost import` exited 0, and a query then found another row.
-It must accept the dump if that keeps its rowids, if the index goes by a key, or if the index stands alone. Needs the sqlite3 command.
-With `partial` the index leaves out a row, and the shift goes unseen."""
+It must accept the dump if that keeps its rowids, and with `--allow-new-rowids` if the index goes by a key or stands alone. Needs the sqlite3 command.
+With `partial` the index leaves out a row."""
 from fleet import *
 
 fleet, wrong = Fleet(), []
@@ -28,7 +28,7 @@ for number, (module, columns, values, finds) in enumerate(KINDS):
                          "INSERT INTO places VALUES ('four', 40)" if case == "alone" else "SELECT 1")
         assert not any(isinstance(it, str) for it in made[1]) and roost("export", f"source-{db}", file).returncode == 0, made
         dump.write_bytes(subprocess.check_output(["sqlite3", file, ".dump" + flag]))
-        ran = roost("import", db, dump)
+        ran = roost("import", db, dump, *["--allow-new-rowids"] * (case in ("keyed", "alone")))
         second = {"rowid": 2, "code": 20, "code + 1": 21}[key]
         got = fleet.sql(0, db, f"SELECT name FROM places WHERE {key} IN (SELECT rowid FROM found WHERE {finds.format(second)})")
         if got != (200, [[["two"]]]) and not (case == "shifted" and "renumbered" in ran.stderr):

@@ -1,5 +1,5 @@
 """A plain `.dump` renumbers a table with a deleted row. Its search table names no content, or none that can be compared. `roost import` must
-refuse the dump where a search would find its match's neighbour, and accept it where the search goes by a key. Needs the sqlite3 command."""
+refuse the dump where a search would find its match's neighbour, and with `--allow-new-rowids` accept it where the search goes by a key. Needs the sqlite3 command."""
 import subprocess
 from fleet import BIN, Fleet, verdict
 
@@ -18,7 +18,7 @@ for number, (module, (column, key)) in enumerate(KINDS):
             else f"{rows} {fill} SELECT {key}, body FROM docs WHERE id > 10 OR {column == 'doc'};")
         script += "DELETE FROM docs WHERE id = 10;" + "DELETE FROM search WHERE doc = 10;" * (column == "doc")
         (fleet.dir / "dump.sql").write_bytes(subprocess.check_output(["sqlite3", ":memory:", script, ".dump"]))
-        ran = subprocess.run([BIN / "roost", "import", db, fleet.dir / "dump.sql"], capture_output=True, text=True,
+        ran = subprocess.run([BIN / "roost", "import", db, fleet.dir / "dump.sql", *["--allow-new-rowids"] * (key == "id")], capture_output=True, text=True,
                              env={"TMPDIR": fleet.dir, "ROOST_URL": f"http://127.0.0.1:{fleet.ports[0]}"})
         found = fleet.sql(0, db, f"SELECT body FROM search JOIN docs ON docs.{key} = search.{column} WHERE search MATCH 'banana'")
         if found != (200, [[["banana"]]]) and not (key == "rowid" and "renumbered" in ran.stderr):

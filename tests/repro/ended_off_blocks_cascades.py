@@ -1,7 +1,7 @@
 """A migration says `PRAGMA foreign_keys = OFF` first and `ON` last, in one batch. It fails once, is mended, and succeeds. An ON inside a transaction
 no longer ends an earlier stream's OFF, so from then on each of the application's cascading DELETEs is refused.
-With `job`, nothing fails: the `roost sql --prefix` of ROOST_OLD (f8073616) runs that migration once, with the same result in every database."""
-import os, subprocess, sys
+With `job`, nothing fails: `roost sql --prefix` runs that migration once, with the same result in every database."""
+import subprocess, sys
 from fleet import BIN, Fleet, verdict
 
 CONTROL = "--control" in sys.argv
@@ -25,7 +25,7 @@ if "job" not in sys.argv and not CONTROL:
     batch()
 fleet.sql(0, "app-1", "UPDATE threads SET title = ''")
 if "job" in sys.argv:
-    subprocess.run([f"{BIN if CONTROL else os.environ['ROOST_OLD']}/roost", "sql", "--prefix", "app-", ";".join(MIGRATION)], check=True,
+    subprocess.run([BIN / "roost", "sql", "--prefix", "app-", ";".join(MIGRATION)], check=True,
                    env={"HOME": fleet.dir, "ROOST_URL": f"http://127.0.0.1:{fleet.ports[0]}"}, capture_output=True)
 else:
     batch()

@@ -17,7 +17,7 @@ def store(method: str, path: str) -> str:
 
 
 def keys(kinds: str) -> set[str]:
-    return set(re.findall(f"<Key>(../(?:{kinds})/template[^<]*)</Key>", store("GET", "?list-type=2")))
+    return set(re.findall(f"<Key>(../(?:{kinds})/template[^<]*)</Key>", fleet.listing()))
 
 
 def restart_without(lost: set[str]) -> None:

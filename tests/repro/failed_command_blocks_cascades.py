@@ -16,8 +16,8 @@ def command(script):
     return subprocess.run([BIN / "roost", "sql", "app", "-"], input=script, text=True, capture_output=True, env={"HOME": fleet.dir, "ROOST_URL": f"http://127.0.0.1:{fleet.ports[0]}"})
 
 
-# A script that does reach its ON also ends an earlier OFF.
-for script in ("PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=OFF; CREATE TABLE other(a); PRAGMA foreign_keys=ON"):
+# A script of nothing but ON ends an earlier OFF, and one that reaches its own ON leaves none.
+for script in ("PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON", "PRAGMA foreign_keys=OFF; CREATE TABLE other(a); PRAGMA foreign_keys=ON"):
     assert command(script).returncode == 0
 ran = command(SCRIPT)
 assert "NOT NULL" in ran.stderr, ran.stderr

@@ -2,10 +2,11 @@
 
 Each step is sent as a stock client sends it, or as a job of `roost sql --prefix`. Between steps come refusals, repeats, dry runs,
 restores and failovers. After each step the database must be as the local one is, or the step must have failed and changed nothing.
-A delete may fail only if the program has an `OFF` with no `ON` since.
+A delete may fail only if the program has an `OFF` with no `ON` since. Each program keeps one connection while its node lives. An `ON` by
+a later one does not end an `OFF`, so the program then forgets those.
 
 One difference is documented, and left out: a table is dropped only while foreign keys are off."""
-import json, random, sqlite3, subprocess
+import http.client, json, random, sqlite3, subprocess
 from fleet import BIN, Fleet, each, verdict
 
 SEEDS, ROUNDS, STEPS = 24, 3, 20
@@ -30,15 +31,22 @@ def batch(statements):
 class Program:
     def __init__(self, seed):
         self.rng, self.db, self.sent, self.log = random.Random(seed), f"t{seed}.app", [], []
-        self.has_said_off = False
+        self.has_said_off = self.has_earlier_off = False
+        self.connect()
         self.local = sqlite3.connect(":memory:", isolation_level=None, check_same_thread=False)
         self.local.executescript(";".join([ON, *SCHEMA]))
         assert self.call("PUT", f"/tenants/t{seed}/quota", {"bytes": 1 << 20})[0] == 200
         assert self.send(SCHEMA) == "ok"
 
+    def connect(self) -> None:
+        self.connection = http.client.HTTPConnection("127.0.0.1", fleet.ports[0], timeout=40)
+        self.has_earlier_off = self.has_said_off
+
     def call(self, method, path, body=None, key=None):
         for _ in range(20):
-            status, reply = fleet.http(0, method, path, body and json.dumps(body), key and {"Idempotency-Key": key})
+            self.connection.request(method, path, body and json.dumps(body), {"Idempotency-Key": key} if key else {})
+            answer = self.connection.getresponse()
+            status, reply = answer.status, answer.read()
             if status not in (429, 503):
                 return status, json.loads(reply or "{}")
         raise RuntimeError(reply)
@@ -69,6 +77,9 @@ class Program:
         if told == "ok":
             self.local.executescript(";".join(statements))
             self.has_said_off = (self.has_said_off or statements[0] == OFF) and statements[-1] != ON
+            if self.has_earlier_off and not self.has_said_off:
+                assert self.send(["PRAGMA roost_forget_offs"]) == "ok"
+                self.has_earlier_off = False
         return told == "ok" or told == "PRAGMA_WITHOUT_EFFECT" and self.has_said_off
 
     def step(self):
@@ -115,6 +126,7 @@ for number in range(ROUNDS):
     if number:
         fleet.kill(0)
         fleet.start(0)
+        each(Program.connect, programs)
     if wrong := list(filter(None, each(Program.play, programs))):
         break
 verdict(not wrong, f"{len(wrong)} of {SEEDS} programs went wrong {wrong[:1]}")

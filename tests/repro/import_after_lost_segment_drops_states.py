@@ -21,7 +21,10 @@ def store(method, key):
 
 
 def segments():
-    return set(re.findall("<Key>([^<]*/log/[^<]*)</Key>", store("GET", "?list-type=2&prefix=live/")))
+    """Each cell's key and version."""
+    listing = fleet.listing("live/")
+    cells = [dict(re.findall(r"<(Key|ETag)>([^<]*)", entry)) for entry in listing.split("<Contents>")[1:]]
+    return {(cell["Key"], cell["ETag"]) for cell in cells if "/log/" in cell["Key"]}
 
 
 def insert(count):
@@ -40,7 +43,7 @@ lost = segments() - before
 insert(6)
 fleet.kill(0)
 if "--control" not in sys.argv:
-    for key in lost:
+    for key, _ in lost:
         store("DELETE", "/" + key)
 fleet.start(1, bucket=LIVE)
 fleet.sql(1, "a", "SELECT 1")

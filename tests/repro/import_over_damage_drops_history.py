@@ -1,8 +1,7 @@
 """A database has lost a layer of its latest state, and its earlier states are sound. An import over it throws those away
 with no warning, although docs/history.md says that an import can be undone and only a deletion takes the history."""
 import sqlite3
-import http.client, re, subprocess, sys
-from urllib.parse import quote
+import http.client, subprocess, sys
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 CONTROL = "--control" in sys.argv
@@ -29,10 +28,6 @@ def store(method, key, body=None):
     return reply.read()
 
 
-def keys(prefix):
-    return re.findall("<Key>(.*?)</Key>", store("GET", f"?list-type=2&prefix={quote(prefix)}").decode())
-
-
 def put(i, count):
     file = fleet.dir / f"{count}.sqlite"
     sqlite3.connect(file).executescript(f"CREATE TABLE t(x); INSERT INTO t {rows(count, 3000)}")
@@ -44,7 +39,7 @@ def export_first():
 
 
 def layers():
-    return {key for key in keys("live/") if "/layers/" in key}
+    return {key for key in fleet.keys("live/") if "/layers/" in key}
 
 
 fleet.start(0, bucket="s3://repro/live")

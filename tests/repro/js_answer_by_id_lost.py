@@ -15,11 +15,12 @@ const client = new Client(url);
 const config = { configurable: { thread_id: "t" } };
 const State = Annotation.Root({ log: Annotation({ reducer: (a, b) => a.concat(b), default: () => [] }) });
 
+const saver = new RoostSaver(client, { leaseMs: 1000 });
 const graph = new StateGraph(State).addNode("pay", () => {
   const answer = interrupt("pay?");
   if (process.env.ID) process.kill(process.pid, answer === "yes" ? "SIGKILL" : "SIGTERM");
   return { log: [`answer: ${answer}`] };
-}).addEdge(START, "pay").compile({ checkpointer: new RoostSaver(client) });
+}).addEdge(START, "pay").compile({ checkpointer: saver });
 if (process.env.ID) {
   await graph.invoke(new Command({ resume: control ? "yes" : { [process.env.ID]: "yes" } }), config);
 } else {
@@ -27,6 +28,7 @@ if (process.env.ID) {
   const { spawnSync } = await import("node:child_process");
   const worker = spawnSync(process.execPath, process.execArgv, { env: { ...process.env, ID } });
   if (worker.signal !== "SIGKILL") throw new Error(`the node did not start: ${worker.stderr}`);
+  while (await saver.status("t") === "running") await new Promise((resolve) => setTimeout(resolve, 50));
   const { log, __interrupt__: asked = [] } = await graph.invoke(null, config);
   console.log(JSON.stringify([log.includes("answer: yes"),
     `a node ran on "yes" and died; on resuming, the thread has [${log}] and asks [${asked.map(({ value }) => value)}]`]));

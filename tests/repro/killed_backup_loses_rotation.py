@@ -2,6 +2,7 @@
 uploads `previous`. The contents, which the backup had, are now in it under neither name. `--control` does not reuse `current`.
 With `small` they fit in the record, so the fork has nothing on loan to say where they came from."""
 import json, sqlite3, subprocess, sys, threading, time
+import layout
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 fleet, once, renamed, uploading = Fleet(), threading.Lock(), threading.Event(), threading.Event()
@@ -23,7 +24,7 @@ def meddle(method, path):
             assert "--control" in sys.argv or fleet.sql(0, "current", "CREATE TABLE fresh(x)")[0] == 200
             renamed.set()
         renamed.wait()
-    if method == "PUT" and "/vault/" in name and ("/previous/" in name or name.endswith("entities/previous")):
+    if method == "PUT" and layout.is_request_to_back_up("previous", name):
         uploading.set()
         time.sleep(60)
 

@@ -1,12 +1,12 @@
 """What the Python tests know of how a bucket is laid out, so that a new layout changes only this file.
 
-`crates/layout` is the same for the Rust tests, and `tests/audit/layout.py` is a link to this.
+`testing/layout` is the same for the Rust tests, and `tests/audit/layout.py` is a link to this.
 """
 
 import re
 import zlib
 from collections.abc import Callable
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 # The kinds of object. RECORDS are those of databases, MARKERS their creation markers, and LOG the
 # cells of every log. There is one object of each of the last two kinds, and the kind is its key.
@@ -19,6 +19,7 @@ OVERFLOW = "overflow"
 ARCHIVES = "archives"
 TERMS = "terms"
 MEMBERS = "members"
+GENERATIONS = "backup/generations"
 FLEET = "fleet"
 POLICY = "policy"
 
@@ -43,6 +44,18 @@ def is_request_for(kind: str, path: str) -> bool:
 
 def is_request_for_layer_of(database: str, path: str) -> bool:
     return is_request_for(LAYERS, path) and f"/{database}/" in path
+
+
+def is_request_to_back_up(database: str, path: str) -> bool:
+    """Whether the path of a request to a backup's bucket names an object of the database."""
+    return "/backup/data/" in path and f"/{database}!" in unquote(path)
+
+
+def copy_of(layer: str, keys: list[str]) -> str | None:
+    """Of a backup's keys, the one with the part of a layer that has this key in the fleet."""
+    database, *end = layer.split("/")[-3:]
+    copies = (key for key in keys if f"/{database}!" in key and key.split("/")[-2:] == end)
+    return next(copies, None)
 
 
 def sizes(get: Callable[[str], str], kind: str = "") -> dict[str, int]:

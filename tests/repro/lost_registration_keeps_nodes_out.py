@@ -1,6 +1,6 @@
 """Running nodes never write their objects under `peers/` again. Once those are removed, a new node takes them for a copy's, and cannot join.
 With --control nothing is removed."""
-import http.client, re, sys, time
+import http.client, sys, time
 from fleet import Fleet, verdict
 
 fleet = Fleet(nodes=3)
@@ -13,7 +13,7 @@ def store(method, key):
 
 
 if "--control" not in sys.argv:
-    for key in re.findall("<Key>(.*?)</Key>", store("GET", "?list-type=2&prefix=peers/")):
+    for key in fleet.keys("peers/"):
         store("DELETE", "/" + key)
 fleet.start(3, wait=False)
 seen = []

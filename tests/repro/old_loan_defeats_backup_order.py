@@ -1,6 +1,7 @@
 """`a` was once renamed to `b`, and that was backed up. Then `b` is renamed back, the small `c` is renamed to `b`, and `c` is used again.
 The next run replaces `c` first, and is killed as it writes `b`. So c's old contents are under no name. `--control` makes `b` afresh."""
 import json, sqlite3, subprocess, sys, threading, time
+import layout
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 fleet, writing = Fleet(), threading.Event()
@@ -19,7 +20,7 @@ def rename(source, to):
 
 
 def meddle(method, path):
-    if method == "PUT" and "/vault/" in path and path.split("?")[0].endswith("entities/b"):
+    if method == "PUT" and layout.is_request_to_back_up("b", path):
         writing.set()
         time.sleep(60)
 

@@ -1,5 +1,5 @@
 """A read must wait for the bucket unless it or its node asks for a quick one, whichever release forwards it to its owner.
-Every write to the bucket is delayed here, so a read that is answered sooner has trusted a clock. Needs $ROOST_OLD, of format 4."""
+Every request to the bucket is delayed here, so a read that is answered sooner has trusted a clock. Needs $ROOST_OLD, of format 4."""
 import os, time
 from pathlib import Path
 import fleet as harness
@@ -8,7 +8,7 @@ from fleet import BIN, Fleet, each, verdict
 DELAY_S = 0.2
 OLD, NEW, QUICK = range(3)
 fleet = Fleet()
-slow = fleet.proxy(lambda method, _: time.sleep(DELAY_S * (method == "PUT")))
+slow = fleet.proxy(lambda *_: time.sleep(DELAY_S))
 harness.BIN = Path(os.environ["ROOST_OLD"]).resolve()
 fleet.start(OLD, endpoint=slow)
 harness.BIN = BIN
@@ -30,7 +30,7 @@ def is_wrong(case):
 
 
 ways = [(OLD, NEW, None, True), (NEW, NEW, None, True), (NEW, QUICK, None, True), (QUICK, QUICK, "strict", True),
-        (NEW, NEW, "quick", False), (QUICK, NEW, None, False), (OLD, QUICK, None, False)]
-cases = [(via, owner, mode, is_sql, waits) for via, owner, mode, waits in ways for is_sql in (True, False)] + [(NEW, OLD, None, True, True)]
+        (NEW, NEW, "quick", False), (QUICK, NEW, None, False), (OLD, QUICK, None, True), (NEW, OLD, None, True), (QUICK, OLD, None, False)]
+cases = [(via, owner, mode, is_sql, waits) for via, owner, mode, waits in ways for is_sql in (True, False)]
 wrong = [case for case, is_so in zip(cases, each(is_wrong, cases), strict=True) if is_so]
 verdict(not wrong, f"of {len(cases)} ways to read, these waited when they should not, or the reverse: {wrong}")

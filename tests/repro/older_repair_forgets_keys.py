@@ -31,7 +31,7 @@ def txid():
 keyed = {"Idempotency-Key": "payment-1", "Roost-Not-After": str(int(time.time()) + 120)}
 assert fleet.sql(0, "a", "CREATE TABLE t(x)") == (200, [[]])
 reimport()
-[key] = re.findall("<Key>([^<]*entities/(?:[^<]*/)?a)</Key>", store("GET", "?list-type=2").decode())
+[key] = re.findall("<Key>([^<]*entities/(?:[^<]*/)?a)</Key>", fleet.listing())
 older = store("GET", "/" + key)
 for _ in range(10):
     before = epoch()

@@ -1,8 +1,8 @@
 """docs/bucket.md repairs a layer with "any copy" of it, and `verify` says to take it from a backup. But `roost backup` stores,
 under the same key, only the front of the object, without the history behind the layer. Putting that back destroys
 history that was sound: states that could be exported before the repair are DAMAGED after it, and `verify` still fails."""
-import http.client, re, subprocess, sys
-from urllib.parse import quote
+import http.client, subprocess, sys
+import layout
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 CONTROL = "--control" in sys.argv
@@ -29,10 +29,6 @@ def store(method, key, body=None):
     return reply.read()
 
 
-def keys(prefix):
-    return re.findall("<Key>(.*?)</Key>", store("GET", f"?list-type=2&prefix={quote(prefix)}").decode())
-
-
 def on_live(*words):
     return roost(*words, "--bucket", "s3://repro/live", "--endpoint", STORE)
 
@@ -47,8 +43,9 @@ for sql in "CREATE TABLE t(x)", "INSERT INTO t VALUES ('early')", "DELETE FROM t
 assert fleet.http(0, "GET", "/db/agent-7/file")[0] == 200  # This makes a checkpoint, as falling asleep would.
 stop(0)
 assert on_live("backup", "--to", "s3://repro/vault")[0] == 0
-[key] = [key for key in keys("live/") if "/layers/" in key and key.replace("live/", "vault/") in keys("vault/")]
-sound, backed_up = store("GET", "/" + key), store("GET", "/" + key.replace("live/", "vault/"))
+[key] = [key for key in fleet.keys("live/") if "/layers/" in key and layout.copy_of(key, fleet.keys("vault/"))]
+assert roost("backup", "get", key.removeprefix("live/"), fleet.dir / "part", "--bucket", "s3://repro/vault", "--endpoint", STORE)[0] == 0
+sound, backed_up = store("GET", "/" + key), (fleet.dir / "part").read_bytes()
 print(f"{key} has {len(sound)} bytes, and its copy in the backup {len(backed_up)}")
 
 store("PUT", "/" + key, sound[:50_000] + bytes([sound[50_000] ^ 1]) + sound[50_001:])  # One bit of one page.

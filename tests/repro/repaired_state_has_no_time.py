@@ -1,8 +1,7 @@
 """An import over a damaged database, as in docs/backup.md's "Restore one database", gets no time. So if the next write is
 a mistake, `roost restore --at` a moment between the two gets HISTORY_EXPIRED, seconds into a retention of 24 hours."""
 from datetime import datetime, timezone
-import http.client, re, subprocess, sys, time
-from urllib.parse import quote
+import http.client, subprocess, sys, time
 from fleet import BIN, KEYS, Fleet, rows, verdict
 
 CONTROL = "--control" in sys.argv
@@ -29,17 +28,13 @@ def store(method, key, body=None):
     return reply.read()
 
 
-def keys(prefix):
-    return re.findall("<Key>(.*?)</Key>", store("GET", f"?list-type=2&prefix={quote(prefix)}").decode())
-
-
 fleet.start(0, bucket="s3://repro/live")
 assert fleet.sql(0, "agent-7", "CREATE TABLE t(x)", f"INSERT INTO t {rows(300, 3000)}")[0] == 200
 assert fleet.http(0, "GET", "/db/agent-7/file")[0] == 200  # This makes a checkpoint, as falling asleep would.
 stop(0)
 assert roost("backup", "--bucket", "s3://repro/live", "--to", "s3://repro/vault", "--endpoint", STORE)[0] == 0
 if not CONTROL:
-    store("DELETE", "/" + next(key for key in keys("live/") if "/layers/" in key))
+    store("DELETE", "/" + next(key for key in fleet.keys("live/") if "/layers/" in key))
 
 fleet.start(1, bucket="s3://repro/live")
 node, file = ("--url", f"http://127.0.0.1:{fleet.ports[1]}"), fleet.dir / "agent-7.sqlite"

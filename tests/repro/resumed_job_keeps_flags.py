@@ -2,18 +2,16 @@
 can leave the "unfinished" rows behind. The next night's run is then skipped in every database, and exits 0.
 Here the first database is slower than the others, as a sleeper is. With --hash it is not, and the fleet was created in format 3, so it lists by hash.
 With --control the run is resumed without --after."""
-import os, re, subprocess, sys, time
-import fleet as harness
-from fleet import BIN, Fleet, each, verdict
+import re, subprocess, sys, time
+import stored
+from fleet import BIN, KEYS, Fleet, each, verdict
 
 by_hash = "--hash" in sys.argv
 fleet = Fleet()
 if by_hash:
-    harness.BIN = harness.Path(os.environ["ROOST_OLD"]).resolve()
-    fleet.start(0)
-    fleet.nodes[0].terminate()
-    fleet.nodes[0].wait()
-    harness.BIN = BIN
+    store = f"http://127.0.0.1:{fleet.bucket_port}"
+    stored.upload("format-3-d96828e8", f"{store}/repro", lambda key: key == "fleet" or key == "policy" or key.startswith("rules/"))
+    subprocess.run([BIN / "roost", "upgrade", "--bucket", "s3://repro", "--endpoint", store], env=KEYS, check=True, capture_output=True)
 fleet.start(0)
 slow = set()
 url = f"http://127.0.0.1:{fleet.proxy(lambda _, path: time.sleep(1) if any(path.startswith(f'/db/{it}/') for it in slow) else None, fleet.ports[0])}"

@@ -16,7 +16,7 @@ def roost(*words, binaries=BIN):
 def serve(prefix):
     for i in fleet.alive():
         fleet.kill(i)
-    fleet.start(0, "--keys", fleet.dir / "roost.pub", bucket=f"s3://repro/{prefix}")
+    fleet.start(0, "--keys", fleet.dir / "roost.pub", bucket=f"s3://repro/{prefix}", env=KEYS | ({"ROOST_TEST_FORMAT": "4"} if "--earlier" in sys.argv else {}))
 
 
 def thief():

@@ -29,7 +29,8 @@ assert fleet.sql(0, "a", "CREATE TABLE t(x)", headers=token) == (200, [[]])
 assert roost("backup", "--bucket", LIVE, "--to", "s3://repro/vault")[0] == 0
 fleet.nodes[0].terminate()
 fleet.nodes[0].wait()
-copy = store("GET", "live/settings" if "--control" in sys.argv else "vault/settings")
+fleet.restore("s3://repro/vault", "s3://repro/restored")
+copy = store("GET", "live/settings" if "--control" in sys.argv else "restored/settings")
 store("PUT", "live/settings", b"junk" * 20)
 advice = roost("fleet", "show", "--bucket", LIVE)[1]
 if "backup" not in advice:

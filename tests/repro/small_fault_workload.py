@@ -1,6 +1,6 @@
-"""The bugs that `fault_workload.py` shows, on four cores: a whole fleet's restart is late, and with `overload`, retries keep a fleet down.
+"""What `fault_workload.py` tries, on four cores: a whole fleet's restart must be over in time, and with `overload`, retries must not keep a fleet down.
 
-Both break P5. The overloaded nodes share one core, and must be back to normal before the run ends, 25 s after the load has fallen.
+Both are P5. The overloaded nodes share one core, and must be back to normal before the run ends, 25 s after the load has fallen.
 """
 import sys
 

@@ -1,6 +1,7 @@
 """`roost import` refused a sound plain `.dump` whose vec0 table, R-tree or sizeless FTS5 table goes by an INTEGER PRIMARY KEY, because an unrelated
 table has a TEXT key. `--control` leaves out that table's rows. Needs the sqlite3 command.
-With `as-many`, that table has just as many rows as an index that stands alone, which is still refused."""
+With `as-many`, that table has just as many rows as an index that stands alone, which was refused too.
+A dump does not show which table an index goes by, so each needs `--allow-new-rowids`, unless the dump has renumbered nothing."""
 from fleet import *
 
 fleet, refused = Fleet(), []
@@ -26,7 +27,7 @@ for db, (statements, count) in CASES.items():
     file, dump = fleet.dir / f"{db}.db", fleet.dir / "dump.sql"
     assert not any(isinstance(it, str) for it in made[1]) and roost("export", f"source-{db}", file).returncode == 0, made
     dump.write_bytes(subprocess.check_output(["sqlite3", file, ".dump"]))
-    if (ran := roost("import", db, dump)).returncode:
+    if (ran := roost("import", db, dump, *["--allow-new-rowids"] * ("--control" not in sys.argv or db == "repeated"))).returncode:
         refused.append(db)
         print(ran.stderr.strip())
 verdict(not refused, f"refused: {refused}")

@@ -31,9 +31,25 @@ def tells_old_txid(path):
     return status == 200 and json.loads(body).get("newest", json.loads(body))["txid"] == 1
 
 
+def steps_select_old(begin, end=None, mode=None):
+    """With an `end`, the old value counts only if that succeeds."""
+    baton, replies = None, []
+    for sql in filter(None, [begin, "SELECT x FROM t", end]):
+        body = json.dumps({"baton": baton, "requests": [{"type": "execute", "stmt": {"sql": sql}}]})
+        status, reply = fleet.http(0, "POST", "/db/a/v3/pipeline", body, mode and {"Roost-Read": mode}, timeout=4)
+        if status != 200 or b'"error"' in reply:
+            return False
+        baton = json.loads(reply)["baton"]
+        replies.append(reply)
+    return b'"old"' in replies[1]
+
+
+# Only one of these can have the write lock.
+locking = {"steps": lambda: steps_select_old("BEGIN IMMEDIATE"), "provisional": lambda: steps_select_old("BEGIN IMMEDIATE", "ROLLBACK", "provisional")}
 reads = {
     "SQL": selects_old,
-    "a transaction": lambda: selects_old("BEGIN IMMEDIATE", close=False),
+    "a transaction": locking.get(sys.argv[-1], lambda: selects_old("BEGIN IMMEDIATE", close=False)),
+    "a deferred transaction": lambda: steps_select_old("BEGIN"),
     "a description": lambda: tells_old_txid("/db/a"),
     "a wait": lambda: tells_old_txid("/db/a?after_txid=0"),
     "a wait that runs out": lambda: tells_old_txid("/db/a?after_txid=1&wait=50ms"),

@@ -1,5 +1,5 @@
-"""The store's clock is ten minutes fast for one commit, and is then put right. That database's commits go on being stamped in the future. So with
-every clock right, a restore to a second ago succeeds, and also undoes commits from before that time. The node's clock was never wrong.
+"""The store's clock is ten minutes fast for one commit, and is then put right. That database's commits go on being stamped in the future. With
+every clock right, a restore to a second ago must then give that state, or be refused and change nothing. The node's clock was never wrong.
 
 Needs libfaketime, which is applied to the test bucket alone.
 """
@@ -26,6 +26,7 @@ time.sleep(3)
 before_the_mistake = datetime.datetime.now(datetime.timezone.utc).isoformat()
 time.sleep(1)
 assert fleet.sql(0, "db", "DELETE FROM t")[0] == 200
-status, _ = fleet.http(0, "POST", "/db/db/restore", json.dumps({"at": before_the_mistake}))
+status, said = fleet.http(0, "POST", "/db/db/restore", json.dumps({"at": before_the_mistake}))
+assert status == 200 or "clock" in str(said), said
 [[[found]]] = fleet.sql(0, "db", "SELECT group_concat(x) FROM t")[1]
-verdict((status, found) == (200, "1,2,3"), f"the restore to when the rows were 1,2,3 got {status}, and left {found}")
+verdict((status, found) in [(200, "1,2,3"), (400, None)], f"the restore to when the rows were 1,2,3 got {status}, and left {found}")

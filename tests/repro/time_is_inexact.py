@@ -16,4 +16,4 @@ fleet.nodes[0].send_signal(signal.SIGCONT)
 assert fleet.sql(0, "db", "INSERT INTO t VALUES (2)")[0] == 200
 status, said = fleet.http(0, "POST", "/db/db/fork", json.dumps({"to": "then", "at": within}))
 found = fleet.sql(0, "then", "SELECT group_concat(x) FROM t")[1] if status < 300 else said
-verdict(found == [[["1"]]] or b"A clock was wrong" in said, f"a fork as of 5 s before row 2 was written got {status}, {found}")
+verdict(found == [[["1"]]] or b"A clock may have been wrong" in said, f"a fork as of 5 s before row 2 was written got {status}, {found}")

@@ -70,13 +70,17 @@ def upgrade(lab: subprocess.Popen, state: Path, roost: Path) -> None:
 
     until_replaced(NODES)
     time.sleep(5)
+    hot = next(key for key in versions(bucket) if layout.selects(layout.RECORDS, key) and key.endswith("/hot-0"))
+    earlier = urlopen(f"{bucket}/{hot}").read()[4]
+    began = time.monotonic()
     version = json.loads(subprocess.check_output(command, env=KEYS))["format_version"]
+    took = time.monotonic() - began
     time.sleep(SETTLED_AFTER_S)
     objects = versions(bucket)
     assert asleep and of_sleepers(objects) == asleep, "a sleeper was rewritten"
-    hot = next(key for key in objects if layout.selects(layout.RECORDS, key) and key.endswith("/hot-0"))
+    assert version == earlier + 1, f"the fleet went from format {earlier} to {version}"
     assert urlopen(f"{bucket}/{hot}").read()[4] == version, "a database that never sleeps has kept its format"
-    print(f"The fleet has format {version}, and the sleepers' {len(asleep)} objects are untouched.", flush=True)
+    print(f"The fleet has format {version} after {took:.0f} s, and the sleepers' {len(asleep)} objects are untouched.", flush=True)
 
 
 def main(old: Path, new: Path, out: Path, flags: list[str]) -> int:

@@ -49,3 +49,11 @@ class Disturbed(RoostSaver):
             yield
             self.durable += str(saved)
             self.ended += 1
+
+
+def dying_after(client: roost.Client, saves: int) -> Disturbed:
+    def before(save: int) -> None:
+        if save >= saves:
+            raise Death
+
+    return Disturbed(client, before)

@@ -34,9 +34,9 @@ class Metered(roost.Client):
 
     costs: dict[str, list[Cost]]
 
-    def _run(self, plan: Plan[T]) -> T:
+    def _run(self, plan: Plan[T], *, is_step: bool = False) -> T:
         cost, started = Cost(), time.perf_counter()
-        result = super()._run(_counted(plan, cost))
+        result = super()._run(_counted(plan, cost), is_step=is_step)
         cost.ms = 1000 * (time.perf_counter() - started)
         self.costs[getattr(plan, "__name__", "")].append(cost)
         return result

@@ -1,4 +1,7 @@
-"""A proxy to a real node, which records requests and spoils them to order."""
+"""A proxy to a real node, which records requests and spoils them to order.
+
+It only passes on a client's question for the time.
+"""
 
 import contextlib
 import json
@@ -62,6 +65,8 @@ def proxy_to(node: str) -> Iterator[Proxy]:
         def handle_any(self) -> None:
             headers = httpx.Headers(self.headers.items())
             body = self.rfile.read(int(headers.get("Content-Length", 0)))
+            if self.path == "/health":
+                return self.answer(200, http.get(node + self.path).content, whole=True)
             proxy.seen.append(Seen(headers, body))
             fault = proxy.faults.pop(0) if proxy.faults else None
             if fault is None or fault.forwards:
@@ -76,14 +81,24 @@ def proxy_to(node: str) -> Iterator[Proxy]:
                     self.wfile.write(reply.content[: len(reply.content) // (1 + fault.sends_half)])
                     return None
                 if fault is None or fault.sends_half:
-                    return self.answer(reply.status_code, reply.content, whole=fault is None)
+                    fence = reply.headers.get("Roost-Fence")
+                    return self.answer(reply.status_code, reply.content, fault is None, fence=fence)
             if fault.status is not None:
                 problem = json.dumps({"code": fault.code, "message": fault.message})
                 page = problem.encode() if fault.code else b"<html>"
                 self.answer(fault.status, page, whole=True, as_node=fault.passes_for_a_node)
 
-        def answer(self, status: int, body: bytes, whole: bool, as_node: bool = False) -> None:
+        def answer(
+            self,
+            status: int,
+            body: bytes,
+            whole: bool,
+            as_node: bool = False,
+            fence: str | None = None,
+        ) -> None:
             self.send_response_only(status)
+            if fence:
+                self.send_header("Roost-Fence", fence)
             if as_node:
                 ends = f"127.0.0.1:{self.client_address[1]} 127.0.0.1:{server.server_port}"
                 self.send_header("Roost-Connection", ends)

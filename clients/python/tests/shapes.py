@@ -16,10 +16,10 @@ Act = Callable[[str, list[str]], object]
 """Is told of each side effect, and of the state that it rests on."""
 
 
-def build(kind: str, saver: Any, act: Act = lambda *_: None) -> Any:
+def build(kind: str, saver: Any, act: Act = lambda *_: None, words: str = "May I? ({} {})") -> Any:
     def step(name: str, asks: int = 0) -> Any:
         def node(state: Any) -> Any:
-            answers = [interrupt(f"May I? ({name} {number})") for number in range(asks)]
+            answers = [interrupt(words.format(name, number)) for number in range(asks)]
             act(name, state["log"] + answers)
             return {"log": [*answers, f"did {name}"]}
 

@@ -47,6 +47,7 @@ def test_each_save_is_one_request_and_only_the_first_has_the_schema(
     assert found.pending_writes == [("task", "a", n) for n in range(1000)]
 
 
+@pytest.mark.usefixtures("long_linger")
 def test_a_turn_sends_what_it_adds_even_from_a_new_process(
     proxied: roost.Client, proxy: Proxy, name: str
 ) -> None:
@@ -56,7 +57,7 @@ def test_a_turn_sends_what_it_adds_even_from_a_new_process(
         state = (
             agent().compile(RoostSaver(proxied)).invoke(question(), thread(name), durability="sync")
         )
-        assert len(proxy.seen) == 10, "one read and nine saves"
+        assert len(proxy.seen) == 5, "one read, and a commit before and after each node"
         sent.append(sum(len(seen.body) for seen in proxy.seen))
     assert sent[-1] < 1.2 * sent[1]
     assert agent().compile(RoostSaver(proxied)).get_state(thread(name)).values == state
@@ -204,7 +205,7 @@ def test_a_thread_that_is_larger_than_a_reply_is_read(client: roost.Client, name
     assert turns(RoostSaver(client)).get_state(thread(name)).values == {"log": log}
 
 
-def test_an_earlier_interrupt_can_be_answered_anew_beside_a_delta_channel(
+def test_an_earlier_interrupt_is_answered_anew_only_after_a_replay_beside_a_delta_channel(
     client: roost.Client, name: str
 ) -> None:
     graph = asking(client, Logged)
@@ -213,7 +214,13 @@ def test_an_earlier_interrupt_can_be_answered_anew_beside_a_delta_channel(
     asked = graph.get_state(thread(name)).config
     first = graph.invoke(Command(resume=2), thread(name))
     answered = graph.get_state(thread(name)).config
-    assert graph.invoke(Command(resume=3), asked) == graph.get_state(thread(name)).values
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        graph.invoke(Command(resume=3), asked)
+    with pytest.raises(roost.Conflict):
+        graph.invoke(Command(resume=2), asked)
+    graph.invoke(None, asked)
+    graph.invoke(Command(resume=1), thread(name))
+    assert graph.invoke(Command(resume=3), thread(name)) == graph.get_state(thread(name)).values
     assert graph.get_state(answered).values == first
 
 

@@ -98,6 +98,15 @@ def test_a_forked_process_has_connections_of_its_own(fleet: LocalFleet, name: st
         assert (child.exitcode, local_address()) == (0, parents)
 
 
+def test_a_database_asks_for_its_reads(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    assert proxied.database(db.name, reads="quick").execute("SELECT n FROM t").rows == []
+    assert [seen.headers.get("Roost-Read") for seen in proxy.seen] == ["quick"]
+    with pytest.raises(ValueError, match="strict"):
+        proxied.database(db.name, strict=True, reads="quick")
+
+
 def test_a_strict_database_asks_for_strict_reads(
     proxied: roost.Client, proxy: Proxy, db: roost.Database
 ) -> None:
@@ -157,19 +166,25 @@ def test_a_file_with_a_log_beside_it_is_neither_sent_nor_replaced(
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only there are locks looked for")
+@pytest.mark.parametrize(
+    ("script", "why"),
+    [
+        ("PRAGMA journal_mode=wal; CREATE TABLE t (n)", "name of it"),
+        ("CREATE TABLE t (n); BEGIN; INSERT INTO t VALUES (zeroblob(9000000))", "is writing"),
+    ],
+)
 def test_a_file_that_is_open_under_another_name_is_not_sent(
-    db: roost.Database, tmp_path: Path
+    db: roost.Database, tmp_path: Path, script: str, why: str
 ) -> None:
     program = (
-        "import sqlite3; db = sqlite3.connect('a');"
-        "db.executescript('PRAGMA journal_mode=wal; CREATE TABLE t (n)');"
+        f"import sqlite3; db = sqlite3.connect('a'); db.executescript('{script}');"
         "print(flush=True); input()"
     )
     command, pipe = [sys.executable, "-c", program], subprocess.PIPE
     with subprocess.Popen(command, cwd=tmp_path, stdin=pipe, stdout=pipe) as running:
         assert running.stdout
         assert running.stdout.readline()
-        with pytest.raises(roost.Rejected, match="name of it"):
+        with pytest.raises(roost.Rejected, match=why):
             db.import_file((tmp_path / "a").rename(tmp_path / "b"))
         running.communicate(b"\n")
 

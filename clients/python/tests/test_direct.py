@@ -29,7 +29,7 @@ def test_requests_come_to_go_straight_to_the_owner(
 ) -> None:
     # One late reply on a busy machine would keep the client from that node for a whole minute.
     monkeypatch.setattr("roost._routes.SHUNNED_S", 0.0)
-    with roost.Client(fleet.urls, direct=True) as client:
+    with roost.Client(fleet.urls) as client:
         for db in map(client.database, NAMES):
             db.execute("CREATE TABLE t (n)")
             # A database that was made while the fleet was forming has yet to move home.
@@ -73,7 +73,7 @@ def test_no_route_sends_a_client_to_a_url_that_it_was_not_given(
                 asked = [url for _ in range(3) for url in asked_for(client.database(name), caplog)]
         finally:
             server.shutdown()
-    assert set(asked) == {given}
+    assert set(asked) == {given, f"{given}/health"}
 
 
 def test_a_dead_owner_is_tried_once_and_every_write_applies_once(

@@ -68,7 +68,7 @@ async def test_a_pop_with_the_wrong_key_removes_nothing(client: roost.Client, na
 
 
 class OwnPop(RoostSession):
-    async def pop_item(self) -> Any:
+    async def pop_item(self) -> Any:  # type: ignore[override]
         return await super().pop_item()
 
 
@@ -86,13 +86,12 @@ async def test_nor_does_it_through_a_wrapper_or_a_subclass(
     txid = database.execute("SELECT 1").txid
     with pytest.raises(InvalidToken):
         await with_key("wrong").pop_item()
-    is_put_back = between is encrypted or (between is InAnotherLoop and prefix)
+    is_put_back = between is encrypted
     assert is_put_back or database.execute("SELECT 1").txid == txid
     assert len(await session.underlying_session.get_items()) == 2
     assert [await session.pop_item() for _ in range(3)] == [*said("b", "a"), None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wrong_key_pops_all.md")
 async def test_nor_from_a_process_that_has_not_imported_the_session(
     client: roost.Client, name: str
 ) -> None:
@@ -100,12 +99,13 @@ async def test_nor_from_a_process_that_has_not_imported_the_session(
     # Such a process has the SDK's own method, and reaches the session through a service.
     stock_pop = cast(Any, EncryptedSession.pop_item).__wrapped__
     service = cast(Any, InAnotherLoop(RoostSession(name, client)))
-    with contextlib.suppress(InvalidToken):
+    with pytest.raises(roost.Rejected, match="ENCRYPTED_ITEM"):
         await stock_pop(EncryptedSession(name, service, "another key"))
     assert len(await RoostSession(name, client).get_items()) == 2
+    assert await RoostSession(name, client).pop_item(unchecked=True)
+    assert len(await RoostSession(name, client).get_items()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/wrong_key_pops_all.md")
 async def test_nor_if_its_worker_dies_before_it_has_put_an_item_back(
     client: roost.Client, name: str
 ) -> None:

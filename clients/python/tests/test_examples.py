@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from roost.testing import LocalFleet
 
 PACKAGE = Path(__file__).parents[1]
@@ -18,8 +20,9 @@ def test_the_agent_survives_a_kill() -> None:
     assert moved[1] != moved[2]
 
 
-def test_the_readme_prints_what_it_says(fleet: LocalFleet, tmp_path: Path) -> None:
-    readme = (PACKAGE / "README.md").read_text()
+@pytest.mark.parametrize("page", ["README.md", "agents.md", "../../README.md"])
+def test_the_readme_prints_what_it_says(fleet: LocalFleet, tmp_path: Path, page: str) -> None:
+    readme = (PACKAGE / page).read_text()
     # Only the ports differ, since 8080 may be in use.
     readme = re.sub(r"http://127\.0\.0\.1:808(\d)", lambda url: fleet.urls[int(url[1])], readme)
     source = "\n".join(re.findall(r"```python\n(.*?)```", readme, re.S))

@@ -71,6 +71,27 @@ def test_a_transaction_dies_with_its_owner_and_says_so(own_fleet: LocalFleet) ->
         assert db.execute("SELECT n FROM t").rows == [(1,)]
 
 
+def test_an_error_leaves_a_provisional_transaction_only_if_its_reads_stand(
+    own_fleet: LocalFleet,
+) -> None:
+    with roost.Client(own_fleet.urls) as client:
+        db = client.database("a", reads="provisional")
+        db.execute("CREATE TABLE t (n)")
+
+        def refuse(kill: bool) -> None:
+            with db.transaction() as transaction:
+                rows = transaction.execute("SELECT n FROM t").rows
+                if kill:
+                    own_fleet.owner(db).kill()
+                raise LookupError(rows)
+
+        with pytest.raises(LookupError):
+            refuse(kill=False)
+        with pytest.raises(roost.TransactionLost) as lost:
+            refuse(kill=True)
+        assert isinstance(lost.value.__cause__, LookupError)
+
+
 async def test_many_agents_lose_nothing_when_a_node_is_killed(own_fleet: LocalFleet) -> None:
     async with roost.AsyncClient(own_fleet.urls) as client:
         graph = agent().compile(RoostSaver(client))

@@ -180,9 +180,9 @@ async def test_a_cancelled_node_starts_no_tool_but_its_own_timeout_is_no_cancell
     assert acts == ["plan"]
 
 
-@pytest.mark.parametrize("passes_config", [False, True])
-async def test_a_queue_that_a_cancelled_node_began_serves_other_runs(
-    client: roost.Client, name: str, passes_config: bool
+@pytest.mark.parametrize("is_async", [False, True])
+async def test_a_queue_that_a_cancelled_node_began_serves_jobs_that_bring_their_config(
+    client: roost.Client, name: str, is_async: bool
 ) -> None:
     jobs, workers, has_begun = asyncio.Queue[Any](), list[Any](), threading.Event()
     acts = list[str]()
@@ -190,7 +190,7 @@ async def test_a_queue_that_a_cancelled_node_began_serves_other_runs(
 
     async def serve() -> None:
         config = await jobs.get()
-        await pay.ainvoke({}, config) if passes_config else pay.invoke({})
+        await pay.ainvoke({}, config) if is_async else pay.invoke({}, config)
 
     async def node(_: Any) -> None:
         if not workers:
@@ -291,7 +291,6 @@ async def test_a_subgraph_saves_nothing_after_its_cancelled_run_has_ended(
     assert (database.execute("SELECT 1").txid, returned) == (txid, [])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/tool_starts_after_cancel.md")
 async def test_work_that_a_cancelled_node_detached_starts_no_tool(
     client: roost.Client, name: str
 ) -> None:
@@ -312,9 +311,6 @@ async def test_work_that_a_cancelled_node_detached_starts_no_tool(
     assert acts == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bugs/nested_saves_count_in_timeout.md"
-)
 @pytest.mark.filterwarnings("ignore:.*step_timeout")
 @pytest.mark.parametrize("call", ["invoke", "ainvoke", "stream", "astream"])
 @pytest.mark.parametrize("work", [in_tasks, in_a_subgraph])
@@ -332,6 +328,28 @@ async def test_a_stalled_save_does_not_count_in_a_steps_timeout(
     graph.step_timeout = 0.5
     await run_by(graph, call, {"log": []}, thread(name))
     assert acts == ["plan", "pay"]
+
+
+@pytest.mark.filterwarnings("ignore:.*step_timeout")
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+async def test_nor_does_the_save_of_an_error_before_its_handler(
+    client: roost.Client, name: str, call: str
+) -> None:
+    stalls = list[int]()
+
+    def node(_: Any) -> None:
+        stalls.append(3)
+        raise LookupError
+
+    def handle(_: Any) -> Any:
+        time.sleep(0.05)
+        return {"log": ["handled"]}
+
+    saver = Disturbed(client, lambda _: time.sleep(stalls.pop() if stalls else 0))
+    graph = of(node, saver, error_handler=handle)
+    graph.step_timeout = 1
+    await run_by(graph, call, {"log": []}, thread(name))
+    assert graph.get_state(thread(name)).values == {"log": ["handled"]}
 
 
 @pytest.mark.filterwarnings("ignore:.*step_timeout")

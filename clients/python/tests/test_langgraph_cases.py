@@ -61,7 +61,8 @@ async def test_a_thread_of_an_earlier_release_goes_on_unless_it_is_deleted(
     seen, reference = [], build(kind, InMemorySaver())
     for each in earlier:
         await take(reference, each, thread(name))
-    for graph in (build(kind, RoostSaver(client)), reference):
+    # That release's tests asked in other words, and an answer goes only to its own question.
+    for graph in (build(kind, RoostSaver(client), words="May I?"), reference):
         returned = await take(graph, turn, thread(name))
         seen.append((returned, [it.values for it in graph.get_state_history(thread(name))]))
     assert seen[0] == seen[1]
@@ -72,6 +73,7 @@ def contents(database: roost.Database) -> object:
     return [it.rows for it in database.batch([f"SELECT * FROM {name}" for (name,) in tables])]
 
 
+@pytest.mark.usefixtures("lapsing_leases")
 @pytest.mark.parametrize("event", CASES["events"])
 @pytest.mark.parametrize(("shape", "durability"), RUNS)
 async def test_an_event_before_each_save(

@@ -1,12 +1,11 @@
 """Several `Command`s to one step. `commands.test.ts` tries the same in TypeScript."""
 
 import contextlib
-import time
 from typing import Annotated, Any
 
 import pytest
 from conversation import thread
-from disturbed import Death
+from disturbed import Death, dying_after
 from graphs import Logged, Turns
 from langchain_core.messages import HumanMessage, RemoveMessage
 from langgraph._internal._constants import NULL_TASK_ID
@@ -16,8 +15,7 @@ from langgraph.types import Command, Overwrite, Send, StateUpdate, interrupt
 from test_langgraph_durability import chain, run
 
 import roost
-from roost.langgraph import RoostSaver, _commands
-from roost.langgraph._fingerprints import first_fingerprint
+from roost.langgraph import RoostSaver
 
 
 class Order(Turns):
@@ -89,38 +87,20 @@ def test_an_update_that_its_reducer_refuses_is_not_saved(client: roost.Client, n
     assert (shop.state().values, shop.paid) == ({"log": [], "amount": 9000}, [])
 
 
+@pytest.mark.parametrize("schema", [Order, DeltaOrder])
 @pytest.mark.parametrize("is_by_id", [False, True])
-def test_an_answer_is_not_kept_without_its_update(
-    client: roost.Client, name: str, is_by_id: bool
+def test_an_answer_and_its_update_are_one_save(
+    client: roost.Client, name: str, schema: Any, is_by_id: bool
 ) -> None:
-    class Dying(RoostSaver):
-        def put_writes(self, config: Any, writes: Any, task_id: str, task_path: str = "") -> None:
-            if ("amount", 5) in writes:
-                # Time for any save that does not wait for this one.
-                time.sleep(0.1)
-                raise Death
-            super().put_writes(config, writes, task_id, task_path)
-
-    shop = Shop(Dying(client), name)
-    with pytest.raises(Death):
-        shop.send({shop.state().interrupts[0].id: "yes"} if is_by_id else "yes", amount=5)
-    shop.graph.invoke(None, shop.config)
-    assert shop.paid == []
-
-
-def test_an_answer_does_not_replace_the_newer_one_of_an_earlier_release(
-    client: roost.Client, name: str
-) -> None:
-    shop = Shop(saver := RoostSaver(client), name, outages=1)
-    shop.send("yes")
-    # As if the worker had died in the node, and one of an earlier release had been answered next.
-    database = client.database(saver.database_name(name))
-    task = shop.state().tasks[0].id
-    database.execute("DELETE FROM writes WHERE task = ? AND channel != '__interrupt__'", [task])
-    saver.put_writes(shop.state().config, [("__resume__", "no")], NULL_TASK_ID)
-    assert "__interrupt__" in shop.graph.invoke(None, shop.config)
-    shop.send("no")
-    assert shop.paid == [(["yes"], 9000), (["no"], 9000)]
+    for saves, state in enumerate([([], 9000, 1), ([1], 5, 0)]):
+        shop = Shop(RoostSaver(client), f"{name}-{saves}", schema)
+        answer = {shop.state().interrupts[0].id: "yes"} if is_by_id else "yes"
+        dying = shop.graph.copy({"checkpointer": dying_after(client, saves)})
+        with pytest.raises(Death):
+            dying.invoke(Command(resume=answer, update={"log": [1], "amount": 5}), shop.config)
+        assert (*shop.state().values.values(), len(shop.state().interrupts)) == state
+        shop.send(answer, log=[1], amount=5)
+        assert (shop.paid[-1], shop.state().values["log"]) == ((["yes"], 5), [1])
 
 
 @pytest.mark.parametrize("call", ["invoke", "ainvoke"])
@@ -216,21 +196,8 @@ def test_a_subgraph_that_is_never_saved_takes_no_answer_to_a_later_question(
     graph.invoke({"log": []}, thread(name))
     for answer in ("no", "yes"):
         graph.invoke(Command(resume=answer), thread(name))
-    assert heard == ["no"]
-
-
-def test_a_stored_answer_that_names_no_question_goes_to_none(
-    client: roost.Client, name: str
-) -> None:
-    shop = Shop(saver := RoostSaver(client), name, asks=2)
-    shop.send("yes")
-    # As an earlier release leaves it, or a worker that dies between the answer's two saves.
-    client.database(saver.database_name(name)).execute(
-        "DELETE FROM writes WHERE task = 'plain-answer'"
-    )
-    shop.graph.invoke(None, shop.config)
-    shop.send("no")
-    assert shop.paid == [(["yes", "no"], 9000)]
+    assert heard == ["no", "no"]
+    assert len(graph.get_state(thread(name)).interrupts) == is_inside
 
 
 def test_equal_commands_to_a_finished_thread_all_count(client: roost.Client, name: str) -> None:
@@ -248,11 +215,13 @@ def test_so_do_those_whose_stream_is_closed_at_a_question(client: roost.Client, 
     assert shop.state().values["log"] == [1, 1]
 
 
-def test_a_repeat_follows_the_commands_that_came_between(client: roost.Client, name: str) -> None:
+def test_a_repeat_adds_nothing_but_is_the_latest_word_on_a_whole_value(
+    client: roost.Client, name: str
+) -> None:
     shop = Shop(RoostSaver(client), name, outages=2)
     for item in (5, 9000, 5):
-        shop.send("yes", log=[item])
-    assert shop.state().values["log"] == [9000, 5]
+        shop.send("yes", log=[item], amount=item)
+    assert shop.state().values == {"log": [5, 9000], "amount": 5}
 
 
 def test_an_update_is_saved_as_it_was_before_its_reducer(client: roost.Client, name: str) -> None:
@@ -348,9 +317,9 @@ async def test_an_edited_subgraph_takes_no_answer_to_a_later_question(
     for _ in range(2):
         paused = graph.get_state(config, subgraphs=True).tasks[0].state
         graph.update_state(paused.config, {"log": ["a note"]}, next(iter(inner.builder.nodes)))
-    await run(graph, call, Command(resume="yes"), config)
-    is_asked_again = has_refused or asker == "a subgraph"
-    assert approved == ([] if is_asked_again else ["delete?"])
+    with pytest.raises(roost.Rejected) if has_refused else contextlib.nullcontext():
+        await run(graph, call, Command(resume="yes"), config)
+    assert approved == ([] if has_refused else ["delete?"])
     assert graph.get_state(config).interrupts[0].value == ("receipt?" if approved else "delete?")
 
 
@@ -385,7 +354,7 @@ def test_additions_after_an_overwrite_count(client: roost.Client, name: str, sch
 @pytest.mark.parametrize("asker", ["a node", "a task", "a subgraph"])
 @pytest.mark.parametrize("is_by_id", [False, True])
 @pytest.mark.parametrize("dies", [False, True])
-def test_another_answer_after_an_error_counts(
+def test_an_answered_question_is_not_shown_and_takes_no_other_answer_until_an_edit(
     client: roost.Client, name: str, asker: str, is_by_id: bool, dies: bool
 ) -> None:
     saver, config, heard, txids = RoostSaver(client), thread(name), list[Any](), list[Any]()
@@ -397,17 +366,53 @@ def test_another_answer_after_an_error_counts(
         if len(heard) == 1:
             raise ConnectionError
 
-    nodes = {"a task": lambda it: task(pay)(it).result(), "a subgraph": chain(pay).compile().invoke}
-    graph = chain(lambda state: nodes.get(asker, pay)(state)).compile(saver)
-    graph.invoke({"log": []}, config)
-    for answer in ("ann", "yes", "no"):
-        shown = graph.get_state(config).interrupts[0].id
+    def send(answer: str, **update: Any) -> None:
+        shown[:] = graph.get_state(config).interrupts or shown
+        resume = {shown[0].id: answer} if is_by_id else answer
         with contextlib.suppress(ConnectionError):
-            graph.invoke(Command(resume={shown: answer} if is_by_id else answer), config)
+            graph.invoke(Command(resume=resume, update=update), config)
+
+    nodes = {"a task": lambda it: task(pay)(it).result(), "a subgraph": chain(pay).compile().invoke}
+    graph, shown = chain(lambda state: nodes.get(asker, pay)(state)).compile(saver), list[Any]()
+    graph.invoke({"log": []}, config)
+    send("ann")
+    send("yes")
     if dies:
-        database.restore(txids[1])
-        graph.invoke(None, config)
-    assert heard == [["ann", "yes"], *[["ann", "no"]] * (1 + dies)]
+        database.restore(txids[0])
+    assert (graph.get_state(config).interrupts, graph.get_state(config).next) == ((), ("node0",))
+    txid = database.execute("SELECT 1").txid
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        send("no", log=["user said no"])
+    assert database.execute("SELECT 1").txid == txid
+    graph.update_state(config, {"log": []}, START)
+    graph.invoke(None, config)
+    send("ann")
+    send("no")
+    assert (heard, graph.get_state(config).values) == ([["ann", "yes"], ["ann", "no"]], {"log": []})
+
+
+def test_nor_does_a_question_of_an_earlier_step_or_one_in_a_map(
+    client: roost.Client, name: str
+) -> None:
+    graph = chain(*[lambda _: {"log": [interrupt("pay?")]}] * 2).compile(RoostSaver(client))
+    [first] = graph.invoke({"log": []}, config := thread(name))["__interrupt__"]
+    [second] = graph.invoke(Command(resume={first.id: "yes"}), config)["__interrupt__"]
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        graph.invoke(Command(resume={first.id: "no", second.id: "yes"}), config)
+    answers: Any = Command(resume={first.id: "yes", second.id: "no"})
+    assert graph.invoke(answers, config) == {"log": ["yes", "no"]}
+    assert [len(it.interrupts) for it in graph.get_state_history(config)] == [0, 1, 1, 0]
+
+
+def test_a_second_commands_send_does_not_take_the_firsts_result(
+    client: roost.Client, name: str
+) -> None:
+    builder = chain(lambda _: interrupt("more?") and None)
+    graph = builder.add_node("pay", lambda it: it).compile(RoostSaver(client))
+    graph.invoke({"log": []}, thread(name))
+    for payee in ("ann", "bob"):
+        graph.invoke(Command(goto=Send("pay", {"log": [payee]})), thread(name))
+    assert graph.invoke(Command(resume="no"), thread(name)) == {"log": ["ann", "bob"]}
 
 
 @pytest.mark.parametrize("is_written", [False, True])
@@ -456,23 +461,6 @@ def test_another_answer_is_refused_if_calls_have_acted_on_the_first(
     assert (graph.invoke(None, config), tried) == ({"log": ["ann"]}, ["ann", "ann"])
 
 
-@pytest.mark.parametrize("is_repeat", [False, True])
-def test_a_repeat_is_known_by_the_mark_of_an_earlier_release(
-    client: roost.Client, name: str, monkeypatch: pytest.MonkeyPatch, is_repeat: bool
-) -> None:
-    class Chat(Order):
-        messages: Annotated[list[Any], add_messages]
-
-    shop = Shop(RoostSaver(client), name, Chat, outages=2)
-    shop.graph.invoke({"messages": (first := [HumanMessage(it) for it in "ab"])}, shop.config)
-    with monkeypatch.context() as earlier:
-        earlier.setattr(_commands, "fingerprint", lambda it, _=None: first_fingerprint(it))
-        shop.send("yes", messages=[RemoveMessage(str(first[0].id))], log=[{1, 2}])
-    shop.send("yes", messages=[RemoveMessage(str(first[not is_repeat].id))], log=[{1, 2}])
-    values = shop.state().values
-    assert (len(values["messages"]), len(values["log"])) == ((1, 1) if is_repeat else (0, 2))
-
-
 @pytest.mark.parametrize("schema", [Order, DeltaOrder])
 @pytest.mark.parametrize("copies", [0, 2])
 @pytest.mark.parametrize("way", ["by thread", "by checkpoint", "async", "in two steps", "cleared"])
@@ -491,6 +479,7 @@ async def test_an_update_is_there_after_an_edit(
     for _ in range(copies):
         shop.send(answer, log=[1], amount=7)
     assert shop.state().values == {"log": [1, 2], "amount": 7}
+    shop.graph.invoke(None, shop.config)
     for _ in range(2):
         shop.send("yes")
     assert (shop.paid, shop.state().values["log"]) == ([(["yes", "yes"], 7)], [1, 2])
@@ -513,16 +502,16 @@ def test_an_edit_follows_the_update_and_decides_what_is_next(
 
 
 @pytest.mark.parametrize("schema", [Order, DeltaOrder])
-def test_a_branch_from_before_an_update_lacks_it_until_it_is_sent_there(
+def test_a_branch_from_a_checkpoint_has_the_update_that_its_history_shows(
     client: roost.Client, name: str, schema: Any
 ) -> None:
     shop = Shop(RoostSaver(client), name, schema)
     before = shop.state()
     shop.send(answer := {before.interrupts[0].id: "yes"}, log=[1])
+    assert shop.graph.get_state(before.config).values["log"] == [1]
     shop.graph.update_state(before.config, {"log": [2]})
-    assert shop.state().values["log"] == [2]
     shop.send(answer, log=[1])
-    assert shop.state().values["log"] == [2, 1]
+    assert shop.state().values["log"] == [1, 2]
 
 
 def test_an_edit_mends_updates_that_cannot_stand_together(client: roost.Client, name: str) -> None:
@@ -535,7 +524,7 @@ def test_an_edit_mends_updates_that_cannot_stand_together(client: roost.Client, 
 
 @pytest.mark.parametrize("is_by_id", [False, True])
 @pytest.mark.parametrize("ends", ["error death", "death error", "error death error", "error error"])
-def test_another_answer_is_refused_if_a_run_with_the_first_has_left_no_note(
+def test_another_answer_is_refused_however_the_runs_with_the_first_have_ended(
     client: roost.Client, name: str, is_by_id: bool, ends: str
 ) -> None:
     saver, config, txids = RoostSaver(client), thread(name), list[Any]()
@@ -561,11 +550,9 @@ def test_another_answer_is_refused_if_a_run_with_the_first_has_left_no_note(
         if end == "death":
             database.restore(txids.pop())
     end = "success"
-    if "death" in ends:
-        with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
-            send("bob")
-    payee = "ann" if "death" in ends else "bob"
-    assert send(payee) == {"log": [payee, payee]}
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        send("bob")
+    assert send("ann") == {"log": ["ann", "ann"]}
 
 
 @pytest.mark.parametrize("is_by_id", [False, True])
@@ -595,11 +582,6 @@ def test_the_same_answer_is_taken_though_its_node_has_changed_it(
     send(5)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/no_after_a_later_error_is_taken_for_yes.md",
-)
 def test_a_no_to_a_question_that_a_subgraph_has_left_pays_nothing(
     client: roost.Client, name: str
 ) -> None:
@@ -612,8 +594,41 @@ def test_a_no_to_a_question_that_a_subgraph_has_left_pays_nothing(
     inner = chain(lambda _: {"log": [interrupt("pay?")]}, pay).compile()
     graph = chain(lambda state: inner.invoke(state)).compile(RoostSaver(client))
     graph.invoke({"log": []}, config)
-    for answer in ("yes", "no"):
-        shown = graph.get_state(config).interrupts
-        with contextlib.suppress(ConnectionError, roost.Rejected):
-            graph.invoke(Command(resume=answer), config)
-    assert not (shown and tried == ["yes", "yes"])
+    with pytest.raises(ConnectionError):
+        graph.invoke(Command(resume="yes"), config)
+    with pytest.raises(roost.Rejected, match="ANSWER_IN_USE"):
+        graph.invoke(Command(resume="no"), config)
+    assert (graph.get_state(config).interrupts, tried) == ((), ["yes"])
+
+
+@pytest.mark.parametrize("call", ["invoke", "ainvoke"])
+@pytest.mark.parametrize("stop", ["an error", "a breakpoint", "the end"])
+async def test_a_plain_answer_sent_again_after_its_step_is_new_only_at_a_breakpoint(
+    client: roost.Client, name: str, call: str, stop: str
+) -> None:
+    paid, outages = list[int](), [ConnectionError] * (stop == "an error")
+
+    def pay(amount: int) -> None:
+        if amount > 5 and outages:
+            raise outages.pop()
+        paid.append(interrupt(amount) and amount)
+
+    builder = chain(lambda _: pay(5), *[lambda _: pay(9000)] * (stop != "the end"))
+    graph = builder.compile(RoostSaver(client), interrupt_before=["node1"] * ("break" in stop))
+    await run(graph, call, {"log": []}, thread(name))
+    for _ in range(2):
+        with contextlib.suppress(ConnectionError):
+            await run(graph, call, Command(resume="yes", update={"log": [1]}), thread(name))
+    expected = ([5, 9000], [1, 1]) if stop == "a breakpoint" else ([5], [1])
+    assert (paid, graph.get_state(thread(name)).values["log"]) == expected
+
+
+def test_an_answer_to_a_question_that_a_new_input_has_replaced_brings_no_update(
+    client: roost.Client, name: str
+) -> None:
+    shop = Shop(RoostSaver(client), name)
+    answer = {shop.state().interrupts[0].id: "yes"}
+    shop.graph.invoke({"log": []}, shop.config)
+    with pytest.raises(roost.Conflict):
+        shop.send(answer, log=["approved"])
+    assert shop.state().values["log"] == []

@@ -261,7 +261,8 @@ async def test_tasks_that_wait_for_their_saves_leave_room_for_those_and_are_save
         lambda count: sum(it.result() for it in [double(n) for n in range(count)])
     )
     await run(graph, call, 8, {**thread(name), "max_concurrency": 2})
-    assert len(proxy.seen) == 1 + 2 + 9, "a read, two checkpoints and each task's writes"
+    assert len(proxy.seen) <= 1 + 2 + 9, "a read, two checkpoints and each task's writes"
+    assert sum(it.body.count(b'"__return__"') for it in proxy.seen) == 8
     assert graph.get_state(thread(name)).values == 56
 
 

@@ -21,6 +21,8 @@ from proxy import FORBIDDEN, Proxy
 import roost
 from roost.langgraph import RoostSaver
 
+pytestmark = pytest.mark.usefixtures("lapsing_leases")
+
 
 def with_a_subgraph(client: roost.Client, retry: RetryPolicy | None = None, **options: Any) -> Any:
     def ask(state: Turns) -> Turns:
@@ -45,13 +47,14 @@ def test_a_run_whose_subgraph_could_not_save_its_answer_does_not_show_the_next_q
     [asked] = fast.invoke({"log": []}, thread(name))["__interrupt__"]
 
     def overtake() -> None:
-        if len(proxy.seen) == 2:
-            fast.invoke(Command(resume={asked.id: "fast"}), thread(name))
+        # The subgraph has been read, and has saved nothing yet.
+        if len(proxy.seen) == 3:
+            fast.invoke(None, thread(name))
 
     proxy.after_each = overtake
     with pytest.raises(roost.Conflict):
         slow.invoke(Command(resume={asked.id: "slow"}), thread(name), durability=durability)
-    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["fast", "next"]
+    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["slow", "next"]
 
 
 @pytest.mark.parametrize("durability", ["sync", "exit"])
@@ -161,8 +164,9 @@ async def test_a_node_that_takes_its_subgraphs_conflict_does_not_hide_the_other_
             return {"log": ["gave up"]}
 
     def overtake() -> None:
-        if len(proxy.seen) == 2:
-            fast.invoke(Command(resume={asked.id: "fast"}), thread(name))
+        # The subgraph has been read, and has saved nothing yet.
+        if len(proxy.seen) == 3:
+            fast.invoke(None, thread(name))
 
     outer = StateGraph(Turns).add_node(call, error_handler=handle).add_edge(START, "call")
     fast: Any = outer.compile(RoostSaver(client))
@@ -172,7 +176,7 @@ async def test_a_node_that_takes_its_subgraphs_conflict_does_not_hide_the_other_
     invoke: Any = slow.ainvoke if is_async else functools.partial(asyncio.to_thread, slow.invoke)
     with pytest.raises(roost.Conflict):
         await invoke(Command(resume={asked.id: "slow"}), thread(name), durability=durability)
-    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["fast", "next"]
+    assert slow.invoke(Command(resume="next"), thread(name))["log"] == ["slow", "next"]
     assert handled == []
 
 
@@ -197,7 +201,7 @@ def test_a_stream_does_not_show_a_question_that_it_could_not_save(
     client: roost.Client, name: str
 ) -> None:
     fast = asking(client, Turns)
-    slow = asking(client, Turns, lambda: fast.invoke(Command(resume="fast"), thread(name)))
+    slow = asking(client, Turns, lambda: fast.invoke(None, thread(name)))
     fast.invoke({"log": []}, thread(name))
     chunks = slow.stream(Command(resume="slow"), thread(name), durability="exit")
     with pytest.raises(roost.Conflict):

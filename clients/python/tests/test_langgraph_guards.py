@@ -142,10 +142,11 @@ def test_what_would_change_a_saved_state_is_rejected_and_is_no_conflict(
     graph = asking(client, Logged)
     graph.invoke({"log": [0]}, thread(name))
     asked = graph.get_state(thread(name)).config
+    graph.invoke({"log": [7]}, thread(name))
     graph.invoke(Command(resume=1), thread(name))
     finished = graph.invoke(Command(resume=2), thread(name))
     with pytest.raises(roost.Rejected, match="BRANCH_NEEDED"):
-        graph.invoke(Command(resume=3, update={"log": [9]}), asked)
+        graph.invoke(Command(resume=2, update={"log": [9]}), asked)
     assert graph.get_state(thread(name)).values == finished
 
 
@@ -218,15 +219,18 @@ def tasks_that_pay_in_a_takeover(client: roost.Client, name: str) -> list[str]:
     return tasks
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/tool_runs_twice.md")
 def test_a_worker_that_resumes_does_not_run_the_node_that_another_is_in(
     client: roost.Client, name: str
 ) -> None:
     assert len(tasks_that_pay_in_a_takeover(client, name)) == 1
 
 
-def test_both_runs_of_such_a_node_have_one_task_id(client: roost.Client, name: str) -> None:
-    assert len({*tasks_that_pay_in_a_takeover(client, name)}) == 1
+@pytest.mark.usefixtures("lapsing_leases")
+def test_both_runs_of_a_node_that_is_taken_over_have_one_task_id(
+    client: roost.Client, name: str
+) -> None:
+    first, second = tasks_that_pay_in_a_takeover(client, name)
+    assert first == second
 
 
 async def test_a_subgraph_that_was_replayed_does_not_begin_again(

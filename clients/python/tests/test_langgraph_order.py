@@ -41,9 +41,6 @@ async def test_replies_in_another_order_do_not_swap_the_results_of_parallel_call
     assert await flow.ainvoke(Command(resume="yes"), thread(name)) == [*range(100, 700, 100)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/saves_reorder_parallel_calls.md"
-)
 async def test_nor_do_branches_that_reach_their_calls_in_another_order(
     async_client: roost.AsyncClient, name: str
 ) -> None:

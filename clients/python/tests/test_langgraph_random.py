@@ -5,12 +5,14 @@ judge of a stopped turn: it offers an old answer to a new question, and an old r
 """
 
 import contextlib
+import operator
 import random
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Annotated, Any
 
 import pytest
 from conversation import thread
+from disturbed import Death, dying_after
 from graphs import Turns
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.func import task
@@ -29,10 +31,13 @@ class Builder:
 
     rng: random.Random
     stops: bool
+    schema: Any = Turns
+    """That of the root."""
     failed: set[str] = field(default_factory=set)
 
     def graph(self, prefix: str, saver: Any) -> Any:
-        builder, names = StateGraph(Turns), [prefix + it for it in "ab"[: self.rng.randint(1, 2)]]
+        builder = StateGraph(Turns if prefix else self.schema)
+        names = [prefix + it for it in "ab"[: self.rng.randint(1, 2)]]
         builder.add_sequence([(it, self.node(it)) for it in names]).add_edge(START, names[0])
         breakpoints = [it for it in names if self.rng.random() < 0.25]
         return builder.compile(saver, interrupt_before=breakpoints if self.stops else [])
@@ -117,3 +122,36 @@ def test_a_turn_ends_as_if_nothing_had_stopped_it(
     client: roost.Client, name: str, seed: int
 ) -> None:
     play(seed, RoostSaver(client), thread(name))
+
+
+class Noted(Turns):
+    notes: Annotated[list[str], operator.add]
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_nor_do_workers_that_die_change_its_end_or_count_an_update_twice(
+    client: roost.Client, name: str, seed: int
+) -> None:
+    rng, config = random.Random(seed), thread(name)
+    builder = Builder(random.Random(seed), stops=True, schema=Noted)
+    graph, notes = builder.graph("", RoostSaver(client)), list[str]()
+
+    def send_until_it_is_taken(given: Any) -> None:
+        """A client that gets no reply sends the same again."""
+        for saves in [*(rng.randrange(8) for _ in range(rng.randrange(3))), MOST_CALLS]:
+            with contextlib.suppress(Death, ConnectionError):
+                graph.copy({"checkpointer": dying_after(client, saves)}).invoke(given, config)
+                return
+
+    with contextlib.suppress(ConnectionError):
+        graph.invoke({"log": ["begun"]}, config)
+    while (state := graph.get_state(config)).tasks:
+        given: Any = None
+        for question in state.interrupts[:1]:
+            assert question.value not in notes
+            notes.append(question.value)
+            resume = {question.id: answer_to(question.value)}
+            given = Command(resume=resume, update={"notes": [question.value]})
+        send_until_it_is_taken(given)
+    unstopped = Builder(random.Random(seed), stops=False).graph("", InMemorySaver())
+    assert state.values == {**unstopped.invoke({"log": ["begun"]}, config), "notes": notes}

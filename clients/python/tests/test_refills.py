@@ -345,10 +345,16 @@ async def test_a_cache_that_dies_after_passing_one_call_on_leaves_the_history(
     assert await stored.get_items() == await cache.get_items() == HISTORY
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/refill_from_another_task.md")
-async def test_a_service_that_dies_between_a_refills_two_calls_leaves_the_history(
+async def test_a_service_that_dies_between_a_refills_two_calls_leaves_a_history_to_restore(
     client: roost.Client, name: str
 ) -> None:
     await RoostSession(name, client).add_items(HISTORY)
-    await RoostSession(name, client).clear_session()
-    assert await RoostSession(name, client).get_items() in (HISTORY, SUMMARY)
+    await (session := RoostSession(name, client)).clear_session()
+    assert await session.get_items() == []
+    database = client.database(session.database_name)
+    cleared = database.describe()
+    assert cleared is not None
+    database.restore(cleared.txid - 1)
+    assert await session.get_items() == HISTORY
+    await session.erase()
+    assert database.describe() is None

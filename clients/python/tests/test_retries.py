@@ -202,9 +202,12 @@ def test_a_copy_that_has_outlived_its_key_is_refused_and_a_slow_clock_stops_no_c
     db: roost.Database,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    clock = time.time
+    proxied.database(db.name).execute(COUNT)
+    proxy.seen.clear()
+    clock = time.monotonic
     with monkeypatch.context() as past:
-        past.setattr(time, "time", lambda: clock() - 600)
+        # As after a suspension, through which the steady clock stood still.
+        past.setattr(time, "monotonic", lambda: clock() - 600)
         proxy.faults = [faults.LOST_REQUEST]
         proxied.database(db.name).execute(INSERT)
     held = proxy.seen[0]

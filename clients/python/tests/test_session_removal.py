@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from proxy import FORBIDDEN, Fault, Proxy
+from proxy import LOST_REPLY, Proxy
 from test_security import ROOST
 from test_session import said
 
@@ -59,7 +59,7 @@ async def test_what_was_there_before_its_first_use_or_lies_beyond_its_limit_is_r
     await limited.get_items()
     assert [await limited.pop_item() for _ in range(3)] == said(*"fed")
     await limited.clear_session()
-    assert client.database(other.database_name).describe() is None
+    assert await other.get_items() == []
 
     await other.add_items(said("a", "b"))
     adding = RoostSession(name, client)
@@ -84,71 +84,18 @@ async def test_the_sdks_undoing_of_a_refused_clear_pops_nothing(
     assert await session.get_items() == said("news")
 
 
-@pytest.mark.parametrize("requests", [1, 2, 3])
-@pytest.mark.parametrize("clears_too", [False, True])
-async def test_a_turn_that_is_added_between_the_requests_of_a_clear_is_kept(
-    client: roost.Client,
-    proxied: roost.Client,
-    proxy: Proxy,
-    name: str,
-    requests: int,
-    clears_too: bool,
-) -> None:
-    session, other = RoostSession(name, proxied), RoostSession(name, client)
-    await session.add_items(said("old"))
-
-    def interfere() -> None:
-        if len(proxy.seen) == 1 + requests:
-            if clears_too:
-                asyncio.run(other.clear_session())
-            asyncio.run(other.add_items(said("news")))
-
-    proxy.after_each = interfere
-    with pytest.raises(roost.Conflict) if requests < 3 else contextlib.nullcontext():
-        await session.clear_session()
-    was_cleared = clears_too or requests == 3
-    assert await other.get_items() == said("old", "news")[was_cleared:]
-
-
-async def test_a_clear_goes_on_after_a_change_that_adds_nothing(
+async def test_a_clear_is_one_request_and_its_repeat_keeps_a_turn_that_came_after_it(
     client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str
 ) -> None:
     session, other = RoostSession(name, proxied), RoostSession(name, client)
-    await session.add_items(said("a", "b"))
-    proxy.after_each = lambda: len(proxy.seen) == 3 and asyncio.run(other.pop_item())
+    await session.add_items(said("old"))
+    proxy.faults = [LOST_REPLY]
+    proxy.after_each = lambda: len(proxy.seen) == 2 and asyncio.run(other.add_items(said("news")))
     await session.clear_session()
-    assert client.database(other.database_name).describe() is None
+    assert (await other.get_items(), len(proxy.seen)) == (said("news"), 3)
 
 
-@pytest.mark.parametrize("then", ["add", "clear"])
-async def test_a_clear_whose_worker_died_half_way_has_changed_nothing(
-    client: roost.Client, proxied: roost.Client, proxy: Proxy, name: str, then: str
-) -> None:
-    session, other = RoostSession(name, proxied), RoostSession(name, client)
-    await session.add_items(said("old"))
-    proxy.after_each = lambda: proxy.faults.extend([FORBIDDEN] * (len(proxy.seen) == 3))
-    with pytest.raises(roost.Rejected):
-        await session.clear_session()
-    assert await other.get_items() == said("old")
-    if then == "clear":
-        await other.clear_session()
-        assert client.database(other.database_name).describe() is None
-    await other.add_items(said("new"))
-    assert await other.get_items() == said("old", "new")[then == "clear" :]
-
-
-async def test_a_clear_that_meets_an_older_node_says_so_and_deletes_nothing(
-    proxied: roost.Client, proxy: Proxy, name: str
-) -> None:
-    session, no_route = RoostSession(name, proxied), Fault(status=404, code="NOT_FOUND")
-    await session.add_items(said("old"))
-    proxy.after_each = lambda: proxy.faults.extend([no_route] * (len(proxy.seen) == 3))
-    with pytest.raises(roost.OutcomeUnknown, match="upgrade"):
-        await session.clear_session()
-    assert await session.get_items() == said("old")
-
-
-async def test_a_token_that_may_not_delete_neither_empties_nor_blocks_a_session(
+async def test_a_token_that_may_not_delete_can_clear_a_session_but_not_erase_it(
     tmp_path: Path,
 ) -> None:
     subprocess.check_output([ROOST, "token", "keygen"], cwd=tmp_path)
@@ -161,6 +108,8 @@ async def test_a_token_that_may_not_delete_neither_empties_nor_blocks_a_session(
         session = RoostSession("agent", client)
         await session.add_items(said("a"))
         with pytest.raises(roost.Rejected, match="FORBIDDEN"):
-            await session.clear_session()
+            await session.erase()
         await session.add_items(said("b"))
         assert await session.get_items() == said("a", "b")
+        await session.clear_session()
+        assert await session.get_items() == []

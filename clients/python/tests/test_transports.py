@@ -64,6 +64,10 @@ async def test_a_node_that_reads_nothing_is_given_up_and_one_that_is_gone_has_ru
 ) -> None:
     with socket.create_server(("127.0.0.1", 0)) as frozen:
         client = roost.AsyncClient(f"http://127.0.0.1:{frozen.getsockname()[1]}", deadline_s=1)
+        # Its question for the time goes unanswered, so the call itself is never sent.
+        with pytest.raises(roost.NotExecuted, match="NO_REPLY"):
+            await client.database("a").execute("SELECT ?", ["x" * size])
+        client._fleet._clock_lead_s = 0.0
         with pytest.raises(roost.OutcomeUnknown):
             await client.database("a").execute("SELECT ?", ["x" * size])
     with pytest.raises(roost.NotExecuted, match="UNREACHABLE"):

@@ -10,7 +10,7 @@ import pytest
 
 from roost._versions import TESTED
 
-CONNECTORS = [("langgraph", "langgraph"), ("agents", "openai-agents")]
+CONNECTORS = [("langgraph", "langgraph")]
 
 
 @pytest.mark.parametrize(("connector", "package"), CONNECTORS)

@@ -1,6 +1,7 @@
 /** What can be asked of one database. */
 
 import { hasCode, Rejected } from "./errors.js";
+import { type FeedOptions, tail, WAIT_STEP_MS } from "./feeds.js";
 import {
   type Call,
   FIRST_PATIENCE_MS,
@@ -9,8 +10,9 @@ import {
   HOLD_PATIENCE_MS,
 } from "./fleet.js";
 import { fields, type History, moment, type Point, type WireHistory } from "./history.js";
-import type { Args, PipelineReply, Result, Statement } from "./hrana.js";
+import type { Args, Argument, PipelineReply, Result, Statement, Value } from "./hrana.js";
 import * as hrana from "./hrana.js";
+import { DEFAULT_LEASE_MS, Lease, type LeaseOptions, type LeaseState } from "./lease.js";
 import { checkedName } from "./names.js";
 import { type Pipeline, Stream, type Transaction } from "./transaction.js";
 
@@ -23,10 +25,19 @@ export interface Description {
   sizeBytes: number;
 }
 
+/** The `Roost-Read` of a handle's SQL. */
+export type Reads = "quick" | "provisional" | "strict";
+
 // A node checks a file at this rate or better, unless its indexes are very slow.
 const CHECKED_BYTES_PER_MS = 1600;
-// A long wait is made in steps, which no proxy takes for a dead connection.
-const WAIT_STEP_MS = 20_000;
+
+const FENCE = "Roost-Fence";
+
+/** What a handle adds to each request that may change its database. */
+interface Terms {
+  headers?: Record<string, string>;
+  onFence?: ((fence: string) => void) | undefined;
+}
 
 /** One database, which its first use creates. Whatever a call returns is durable. */
 export class Database {
@@ -34,20 +45,35 @@ export class Database {
   readonly #fleet: Fleet;
   readonly #path: string;
   readonly #pipeline: Pipeline;
+  readonly #reads: Reads | undefined;
+  readonly #terms: Terms;
 
-  constructor(fleet: Fleet, name: string, strict: boolean) {
+  constructor(fleet: Fleet, name: string, reads: Reads | undefined, terms: Terms = {}) {
     this.name = checkedName(name);
+    this.#reads = reads;
+    this.#terms = terms;
     this.#fleet = fleet;
     this.#path = `/db/${name}`;
     const path = `${this.#path}/v3/pipeline`;
     this.#pipeline = (requests, baton, options) => {
-      const body = JSON.stringify({ baton, requests });
+      const [body, isUrgent] = [JSON.stringify({ baton, requests }), baton !== null];
       return fleet.json<PipelineReply>(
-        { method: "POST", path, body, database: name, strict, ...options },
+        {
+          method: "POST",
+          path,
+          body,
+          database: name,
+          reads,
+          headers: terms.headers,
+          isUrgent,
+          ...options,
+        },
         "results",
-        (headers) => ({
-          txid: headers.has("Roost-Txid") ? Number(headers.get("Roost-Txid")) : null,
-        }),
+        (headers) => {
+          const fence = headers.get(FENCE);
+          if (fence) terms.onFence?.(fence);
+          return { txid: headers.has("Roost-Txid") ? Number(headers.get("Roost-Txid")) : null };
+        },
       );
     };
   }
@@ -87,11 +113,87 @@ export class Database {
         },
       });
     } catch (error) {
-      await stream.rollBack();
+      await stream.rollBack(error);
       throw error;
     }
     await stream.commit();
     return result;
+  }
+
+  /** Waits for rows, for ever. `sql` gives those whose first column is over `?`, in order. */
+  tail(sql: string, after: Argument = 0, options: FeedOptions = {}): AsyncGenerator<Value[]> {
+    return tail(this.#pipeline, sql, after, options);
+  }
+
+  /**
+   * Runs `work` as the one holder of a lease, which is renewed meanwhile and released afterwards.
+   * Its handle is fenced, and its signal is aborted if the lease is found to be lost.
+   */
+  async withLease<T>(
+    name: string,
+    work: (fenced: Database, signal: AbortSignal) => Promise<T>,
+    { ttlMs = DEFAULT_LEASE_MS }: LeaseOptions = {},
+  ): Promise<T> {
+    const lease = new Lease(this, name, ttlMs);
+    try {
+      return await work(await lease.fenced(), lease.signal);
+    } finally {
+      await lease.release();
+    }
+  }
+
+  /** Gives its fence, or throws a `Conflict` with the code `LEASE_HELD`. */
+  async takeLease(name: string, { ttlMs = DEFAULT_LEASE_MS }: LeaseOptions = {}): Promise<string> {
+    const body = JSON.stringify({ name, ttl: leaseTime(ttlMs) });
+    const call: Call = { method: "POST", path: `${this.#path}/lease`, body };
+    return (await this.#fleet.json<{ fence: string }>(call, "fence")).fence;
+  }
+
+  /** Throws a `Conflict` with the code `FENCED` if it was released, or another has taken it. */
+  async renewLease(
+    name: string,
+    fence: string,
+    { ttlMs = DEFAULT_LEASE_MS }: LeaseOptions = {},
+  ): Promise<void> {
+    await this.#holdLease({ name, fence, ttl: leaseTime(ttlMs) }, {});
+  }
+
+  async releaseLease(
+    name: string,
+    fence: string,
+    options: Pick<Call, "deadlineMs"> = {},
+  ): Promise<void> {
+    await this.#holdLease({ name, fence, ttl: "0s" }, options);
+  }
+
+  #holdLease(fields: object, options: Pick<Call, "deadlineMs">): Promise<unknown> {
+    const [path, body] = [`${this.#path}/lease`, JSON.stringify(fields)];
+    return this.#fleet.json<{ fence: string }>(
+      { ...options, method: "POST", path, body, isUrgent: true },
+      "fence",
+    );
+  }
+
+  async leaseState(name: string): Promise<LeaseState> {
+    const call: Call = {
+      method: "GET",
+      path: `${this.#path}/lease?${new URLSearchParams({ name })}`,
+    };
+    return (await orNull(this.#fleet.json<{ state: LeaseState }>(call, "state")))?.state ?? "free";
+  }
+
+  /** A handle whose changes apply only if no later lease of that fence's name has been granted. */
+  fenced(fence: string): Database {
+    if (typeof fence !== "string" || !/^[!-~]+$/.test(fence)) {
+      throw new TypeError("give the fence that takeLease returned");
+    }
+    return new Database(this.#fleet, this.name, this.#reads, { headers: { [FENCE]: fence } });
+  }
+
+  /** @internal A handle whose pipelines bear this `Roost-Lease`. */
+  leasing(lease: string, onFence?: Terms["onFence"]): Database {
+    const headers = { ...this.#terms.headers, "Roost-Lease": lease };
+    return new Database(this.#fleet, this.name, this.#reads, { headers, onFence });
   }
 
   /** Its owner and size, or null if it does not exist. A sleeping database stays asleep. */
@@ -139,13 +241,15 @@ export class Database {
   /** Puts back the state at a txid or a time, as one more transaction. Returns its txid. */
   async restore(to: Point): Promise<number> {
     const call = { ...bulk("POST", `${this.#path}/restore`), body: JSON.stringify(fields(to)) };
-    return (await this.#fleet.json<{ txid: number }>(call, "txid")).txid;
+    return (
+      await this.#fleet.json<{ txid: number }>({ ...call, headers: this.#terms.headers }, "txid")
+    ).txid;
   }
 
   /** Copies it, or an earlier state of it, to a name that does not exist. */
   async fork(to: string, { asOf }: { asOf?: Point } = {}): Promise<void> {
     const body = JSON.stringify({ to: checkedName(to), ...fields(asOf) });
-    await this.#change({ ...bulk("POST", `${this.#path}/fork`), body });
+    await this.#change({ ...bulk("POST", `${this.#path}/fork`), body, changes: to });
   }
 
   /** The whole database, as an ordinary SQLite file in memory. */
@@ -176,8 +280,13 @@ export class Database {
   }
 
   #change(call: Call): Promise<{ name: string }> {
-    return this.#fleet.json(call, "name");
+    return this.#fleet.json({ ...call, headers: this.#terms.headers }, "name");
   }
+}
+
+function leaseTime(ttlMs: number): string {
+  if (!(ttlMs > 0)) throw new RangeError("ttlMs must be over 0");
+  return `${Math.ceil(ttlMs)}ms`;
 }
 
 function bulk(method: Call["method"], path: string): Call {

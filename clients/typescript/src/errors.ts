@@ -48,7 +48,7 @@ export class TransactionLost extends NotExecuted {
   override name = "TransactionLost";
 }
 
-/** A thread has changed since it was read. Read it again, and then try again. */
+/** Another worker has the lease, or has changed a thread since it was read. Read it again first. */
 export class Conflict extends NotExecuted {
   override name = "Conflict";
 }
@@ -56,6 +56,15 @@ export class Conflict extends NotExecuted {
 /** It may have been applied, or may yet be. Doing it again could apply it twice. */
 export class OutcomeUnknown extends RoostError {
   override name = "OutcomeUnknown";
+  /** For `Client.settle`. It is unset unless the doubt is about one call to one database. */
+  request: KeyedRequest | undefined;
+}
+
+/** What names all the copies of one call. */
+export interface KeyedRequest {
+  database: string;
+  key: string;
+  notAfter: number;
 }
 
 /** The codes that have a class of their own, once it is known that no copy has applied. */
@@ -65,8 +74,14 @@ export const REFUSALS: ReadonlyMap<string, typeof NotExecuted> = new Map([
   ["TOKEN_REVOKED", Blocked],
   ["TENANT_SUSPENDED", Blocked],
   ["RATE_LIMITED", RateLimited],
+  ["LEASE_HELD", Conflict],
+  ["FENCED", Conflict],
 ]);
 
 export function hasCode(error: unknown, code: string): boolean {
   return error instanceof RoostError && error.code === code;
+}
+
+export function lacksTable(error: unknown): boolean {
+  return error instanceof SqlError && error.message.includes("no such table");
 }

@@ -1,8 +1,16 @@
 /** The one way to retry: the same key and the same bytes, node after node, until a deadline. */
 
-import { NotExecuted, OutcomeUnknown, REFUSALS, Rejected, type RoostError } from "./errors.js";
+import {
+  type KeyedRequest,
+  NotExecuted,
+  OutcomeUnknown,
+  REFUSALS,
+  Rejected,
+  type RoostError,
+} from "./errors.js";
 import { jsonOf, type Reply, send } from "./http.js";
 import { randomId } from "./names.js";
+import { Queue } from "./queue.js";
 import { ROUTE_HEADER, Routes } from "./routes.js";
 import { type Failure, FROM_THE_OWNER, judge, MALFORMED } from "./verdicts.js";
 
@@ -11,9 +19,7 @@ export interface ClientOptions {
   token?: string | (() => string | Promise<string>) | undefined;
   /** How long a call goes on retrying: 60,000, and at most 300,000. */
   deadlineMs?: number;
-  // Saves the fleet a hop, which is about a fifth of a request's CPU. Off because it needs every node's
-  // URL. Turn it on if you can reach the nodes without a load balancer. See journal/cpu-per-request.md.
-  /** Send SQL straight to each database's node, if it is among the URLs. */
+  /** Send SQL straight to each database's node, if it is among the URLs: true. */
   direct?: boolean;
 }
 
@@ -24,15 +30,24 @@ export interface Call {
   body?: string | Blob;
   /** Set if the call is best sent to that database's home. */
   database?: string;
-  strict?: boolean;
+  /** The database that keeps its key, if that is not the one in its path. */
+  changes?: string;
+  /** It has the key and the date of this earlier call, and is in doubt from the start. */
+  settles?: KeyedRequest;
+  reads?: string | undefined;
+  headers?: Record<string, string> | undefined;
   /** How long the first attempt may go unanswered. */
   patienceMs?: number;
   /** Counts only if it is sooner than the client's. */
-  deadlineMs?: number;
+  deadlineMs?: number | undefined;
   /** An attempt that is under way may outlast the deadline. */
   isBulk?: boolean;
   /** False for a step inside a transaction, which commits only if we go on to ask for that. */
   mayCommit?: boolean;
+  /** It passes the queue, since others may be waiting for the transaction or the lease that it ends. */
+  isUrgent?: boolean;
+  /** Only for a call that may be given up with no word of its outcome. */
+  signal?: AbortSignal | undefined;
 }
 
 /** A node holds a request for 20 s across a failover, so one that is silent for longer is stuck. */
@@ -50,6 +65,7 @@ const LONGEST_PAUSE_MS = 2000;
 // calls fail at once, all back off.
 const PROMPT_RETRIES = 100;
 const PROMPT_RETRIES_PER_ANSWER = 0.1;
+const HEALTH = "/health";
 const KEY_STAMP = /after-[0-9a-f]{8}-/;
 const KEYS_KEPT_MS = /No key of the last (\d+) ms was lost/;
 
@@ -59,14 +75,18 @@ export class Fleet {
   readonly #token: ClientOptions["token"];
   readonly #deadlineMs: number;
   readonly #routes: Routes | undefined;
+  readonly #queue = new Queue();
   #preferred: number;
+  /** How far a node's clock is ahead of our steady one. */
+  #clockLeadMs: number | undefined;
   #promptRetries = PROMPT_RETRIES;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
     this.#urls = [urls].flat().map(nodeUrl);
     this.#token = options.token;
     this.#deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
-    this.#routes = options.direct ? new Routes(this.#urls.length) : undefined;
+    const isDirect = (options.direct ?? true) && this.#urls.length > 1;
+    this.#routes = isDirect ? new Routes(this.#urls.length) : undefined;
     this.#preferred = Math.floor(Math.random() * this.#urls.length);
     if (this.#urls.length === 0) throw new RangeError("give the URL of at least one node");
     if (!(this.#deadlineMs > 0 && this.#deadlineMs <= MAX_DEADLINE_MS)) {
@@ -85,8 +105,17 @@ export class Fleet {
   }
 
   /** @param accept Reads a 200, or gives undefined if that is not a node's whole answer. */
-  async call<T>(call: Call, accept: (reply: Reply) => T | undefined): Promise<T> {
+  call<T>(call: Call, accept: (reply: Reply) => T | undefined): Promise<T> {
+    // Its deadline, its key's life and its attempts' clocks all start once it has left the queue.
+    const begin = (): Promise<T> => this.#retry(call, accept);
+    return call.isUrgent ? begin() : this.#queue.admit(begin);
+  }
+
+  async #retry<T>(call: Call, accept: (reply: Reply) => T | undefined): Promise<T> {
     const copies = new Copies(call);
+    if (call.method !== "GET" && !call.settles) {
+      copies.dateBy(this.#clockLeadMs ?? (await this.#askTheTime(call)));
+    }
     const deadlineMs = Math.min(this.#deadlineMs, call.deadlineMs ?? Infinity);
     const leftMs = (): number => deadlineMs - copies.ageMs();
     let node = this.#routes?.nodeFor(call.database ?? "") ?? this.#preferred;
@@ -94,8 +123,8 @@ export class Fleet {
     let pauseMs = FIRST_PAUSE_MS;
     let token: string | undefined;
     for (let attempt = 1; ;) {
-      token = await this.#tokenAfter(token);
-      const headers = { ...this.#headers(call, token), ...copies.headers() };
+      if (call.path !== HEALTH) token = await this.#tokenAfter(token);
+      const headers = { ...this.#headers(call, token), ...call.headers, ...copies.headers() };
       const waitMs = Math.min(patienceMs, call.isBulk ? copies.keyLeftMs() : leftMs());
       const [url, sentMs] = [this.#urls[node] + call.path, Date.now()];
       const outcome = await send({
@@ -105,8 +134,13 @@ export class Fleet {
         body: call.body,
         waitMs,
         mayUpload: () => copies.keyLeftMs() > 0,
+        signal: call.signal,
       });
-      const answer = "status" in outcome && outcome.status === 200 ? accept(outcome) : undefined;
+      call.signal?.throwIfAborted();
+      const answer =
+        "status" in outcome && (outcome.status === 200 || call.path === HEALTH)
+          ? accept(outcome)
+          : undefined;
       if ("status" in outcome && answer !== undefined) {
         this.#handleAnswer(call, node, outcome);
         return answer;
@@ -114,6 +148,7 @@ export class Fleet {
 
       const failure = judge(outcome);
       copies.note(failure);
+      if (failure.nodeTimeMs) this.#clockLeadMs = failure.nodeTimeMs - performance.now();
       if ((leftMs() > 0 || call.isBulk) && copies.amend(failure, sentMs)) continue;
       const source = `from ${this.#urls[node]}, attempt ${attempt}`;
       const endsRound = attempt++ % this.#urls.length === 0;
@@ -136,14 +171,26 @@ export class Fleet {
     }
   }
 
+  /** If our clock were ahead, a copy that was held back could outlive its key and look new. */
+  async #askTheTime({ deadlineMs = Infinity, isBulk = false }: Call): Promise<number> {
+    const call = { method: "GET", path: HEALTH, deadlineMs, isBulk, isUrgent: true } as const;
+    const reply = await this.call(call, (reply) => reply);
+    const now = jsonOf(reply)?.now;
+    // A node of an earlier release does not tell, and a proxy may not pass the path on.
+    const leadMs = (typeof now === "number" ? 1000 * now : Date.now()) - performance.now();
+    // A proxy's error may pass, so the next call asks again.
+    if (reply.status < 500) this.#clockLeadMs = leadMs;
+    return leadMs;
+  }
+
   #handleAnswer({ database }: Call, node: number, { headers }: Reply): void {
     if (this.#promptRetries < PROMPT_RETRIES) this.#promptRetries += PROMPT_RETRIES_PER_ANSWER;
     const route = headers.get(ROUTE_HEADER);
     if (database && route) this.#routes?.handleReply(database, node, route);
   }
 
-  #headers({ strict }: Call, token: string | undefined): Record<string, string> {
-    const headers: Record<string, string> = strict ? { "Roost-Read": "strict" } : {};
+  #headers({ reads }: Call, token: string | undefined): Record<string, string> {
+    const headers: Record<string, string> = reads ? { "Roost-Read": reads } : {};
     if (this.#routes) headers[ROUTE_HEADER] = "wanted";
     return token ? { ...headers, Authorization: `Bearer ${token}` } : headers;
   }
@@ -170,16 +217,25 @@ class Copies {
   readonly #call: Call;
   readonly #beganMs = Date.now();
   readonly #beganSteadyMs = performance.now();
-  #key = randomId();
-  /** How far a node's clock is ahead of ours, once it has told us. */
-  #leadMs: number | undefined;
+  #key: string;
+  /** In seconds since 1970, by a node's clock. */
+  #notAfter: number | undefined;
+  #mayBeRedated: boolean;
   /** One of our own copies had no clear answer. */
-  #isInDoubt = false;
+  #isInDoubt: boolean;
   /** One of our own copies was refused, and a proxy may have sent another before it. */
   #wasRefused = false;
 
   constructor(call: Call) {
     this.#call = call;
+    this.#key = call.settles?.key ?? randomId();
+    this.#notAfter = call.settles?.notAfter;
+    this.#isInDoubt = call.settles !== undefined;
+    this.#mayBeRedated = !this.#isInDoubt;
+  }
+
+  dateBy(clockLeadMs: number): void {
+    this.#notAfter = lastArrival(this.#beganSteadyMs + clockLeadMs);
   }
 
   /** The steady clock stops while a machine is suspended, but a key goes on ageing. */
@@ -193,8 +249,8 @@ class Copies {
   }
 
   headers(): Record<string, string> {
-    const lastMs = this.#beganMs + LAST_ARRIVAL_MS + (this.#leadMs ?? 0);
-    return { "Idempotency-Key": this.#key, "Roost-Not-After": String(Math.round(lastMs / 1000)) };
+    const key = { "Idempotency-Key": this.#key };
+    return this.#notAfter ? { ...key, "Roost-Not-After": String(this.#notAfter) } : key;
   }
 
   note({ verdict, code }: Failure): void {
@@ -206,8 +262,9 @@ class Copies {
   /** Changes the date or the key if a refusal asks for that, and says whether it did. */
   amend({ code, message, nodeTimeMs }: Failure, sentMs: number): boolean {
     // We were still waiting for the copy that came too late, so it is a clock that is wrong.
-    if (code === "TOO_LATE" && nodeTimeMs !== undefined && this.#leadMs === undefined) {
-      this.#leadMs = nodeTimeMs - sentMs;
+    if (code === "TOO_LATE" && nodeTimeMs !== undefined && this.#mayBeRedated) {
+      this.#notAfter = lastArrival(nodeTimeMs - (sentMs - this.#beganMs));
+      this.#mayBeRedated = false;
       return true;
     }
     // If this call is older than the loss, a proxy's own copy of it may have applied.
@@ -223,14 +280,27 @@ class Copies {
   error({ code, message, verdict }: Failure, source: string): RoostError {
     const text = `${message} (${source})`;
     if (!FROM_THE_OWNER.has(code)) {
-      if (this.#isInDoubt) return new OutcomeUnknown(code, text);
+      if (this.#isInDoubt) return this.#unknown(code, text);
       if (this.#wasRefused && this.#call.mayCommit !== false && !MALFORMED.has(code)) {
-        return new OutcomeUnknown(code, `${text}; a proxy may have sent another copy before`);
+        return this.#unknown(code, `${text}; a proxy may have sent another copy before`);
       }
     }
     const mayPass = verdict !== "rejected" && verdict !== "untrusted";
     return new (REFUSALS.get(code) ?? (mayPass ? NotExecuted : Rejected))(code, text);
   }
+
+  #unknown(code: string, text: string): OutcomeUnknown {
+    const error = new OutcomeUnknown(code, text);
+    const database = this.#call.changes ?? /^\/db\/([^/]+)/.exec(this.#call.path)?.[1];
+    if (database && this.#notAfter) {
+      error.request = { database, key: this.#key, notAfter: this.#notAfter };
+    }
+    return error;
+  }
+}
+
+function lastArrival(beganMs: number): number {
+  return Math.round((beganMs + LAST_ARRIVAL_MS) / 1000);
 }
 
 function nodeUrl(text: string): string {

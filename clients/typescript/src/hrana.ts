@@ -69,6 +69,7 @@ export interface PipelineReply {
   /** From its header. */
   txid: number | null;
   baton: string | null;
+  notice?: string;
   results: [Outcome, ...Outcome[]];
 }
 
@@ -106,6 +107,16 @@ export function chainResults(reply: PipelineReply): Result[] {
   const error = batch.step_errors.find((error) => error !== null);
   if (error) throw decodeError(error);
   return batch.step_results.map((result) => new Result(result, reply.txid));
+}
+
+/** For a pipeline of any kind. */
+export function throwFirstError({ results }: PipelineReply): void {
+  for (const result of results) {
+    if (result.type === "error") throw decodeError(result.error);
+    const batch = result.response.result as Partial<WireBatch> | undefined;
+    const error = batch?.step_errors?.find((error) => error !== null);
+    if (error) throw decodeError(error);
+  }
 }
 
 /** For a pipeline that ended with `GET_AUTOCOMMIT`. */

@@ -9,6 +9,7 @@ export interface Send {
   waitMs: number;
   /** Whether a file may still go on being sent. */
   mayUpload: () => boolean;
+  signal?: AbortSignal | undefined;
 }
 
 export interface Reply {
@@ -28,13 +29,21 @@ const PART_BYTES = 256 << 10;
 const UNREACHED = /^(ECONNREFUSED|ENOTFOUND|EAI_AGAIN|UND_ERR_CONNECT_TIMEOUT)$/;
 const UNTRUSTED = /CERT|UNABLE_TO_VERIFY/;
 
-export async function send({ url, waitMs, mayUpload, ...request }: Send): Promise<Reply | NoReply> {
+export async function send({
+  url,
+  waitMs,
+  mayUpload,
+  signal,
+  ...request
+}: Send): Promise<Reply | NoReply> {
   const silence = new AbortController();
-  let timer = setTimeout(() => silence.abort(), waitMs);
+  const abort = (): void => silence.abort();
+  let timer = setTimeout(abort, signal?.aborted ? 0 : waitMs);
+  signal?.addEventListener("abort", abort);
   let isOver = false;
   const noteProgress = (): void => {
     clearTimeout(timer);
-    if (!isOver) timer = setTimeout(() => silence.abort(), waitMs);
+    if (!isOver) timer = setTimeout(abort, waitMs);
   };
   try {
     const upload = watched(request, () => (mayUpload() ? noteProgress() : silence.abort()));
@@ -51,6 +60,7 @@ export async function send({ url, waitMs, mayUpload, ...request }: Send): Promis
     return breakdownOf(error as Error);
   } finally {
     isOver = true;
+    signal?.removeEventListener("abort", abort);
     clearTimeout(timer);
   }
 }
@@ -80,13 +90,16 @@ function watched(
 }
 
 /** The body, if it is a JSON object. A proxy's own page is not. */
-export function jsonOf({ body }: Reply): Record<string, unknown> | undefined {
+export function jsonOf(
+  { body }: Reply,
+  edit = (text: string) => text,
+): Record<string, unknown> | undefined {
   const decoder = new TextDecoder();
   const parts = body.map((chunk, index) =>
     decoder.decode(chunk, { stream: index < body.length - 1 }),
   );
   try {
-    return Object(JSON.parse(parts.join("")));
+    return Object(JSON.parse(edit(parts.join(""))));
   } catch {
     return undefined;
   }

@@ -15,7 +15,7 @@ export interface Transaction {
 export type Pipeline = (
   requests: object[],
   baton: string | null,
-  options?: Pick<Call, "patienceMs" | "deadlineMs" | "mayCommit">,
+  options?: Partial<Call>,
 ) => Promise<PipelineReply>;
 
 const ROLLBACK_DEADLINE_MS = 2000;
@@ -30,6 +30,8 @@ export class Stream {
   #baton: string | null = null;
   /** By a COMMIT or a ROLLBACK, which may not have been answered. */
   #wasEnded = false;
+  /** What it has shown holds only once its end has succeeded. */
+  #isProvisional = false;
   #latestTurn: Promise<unknown> = Promise.resolve();
 
   constructor(pipeline: Pipeline) {
@@ -62,11 +64,22 @@ export class Stream {
     });
   }
 
-  /** This only frees the writer's turn sooner: what is not committed is rolled back anyway. */
-  async rollBack(): Promise<void> {
-    const close = (): Promise<PipelineReply> =>
-      this.#pipeline([hrana.CLOSE], this.#takeBaton(), { deadlineMs: ROLLBACK_DEADLINE_MS });
-    await this.#inTurn(close).catch(() => {});
+  /** Throws only if `cause` may rest on provisional results that do not stand. */
+  rollBack(cause: unknown): Promise<void> {
+    return this.#inTurn(async () => {
+      const mustHold =
+        this.#isProvisional && !this.#wasEnded && !(cause instanceof TransactionLost);
+      // Otherwise it only frees the writer's turn sooner: what is not committed is rolled back anyway.
+      const options = mustHold ? { mayCommit: false } : { deadlineMs: ROLLBACK_DEADLINE_MS };
+      try {
+        hrana.throwFirstError(await this.#pipeline([hrana.CLOSE], this.#takeBaton(), options));
+      } catch (error) {
+        if (!mustHold) return;
+        const code = error instanceof RoostError ? error.code : "TRANSACTION_LOST";
+        const message = "the transaction did not commit, and what it showed may not stand";
+        throw new TransactionLost(code, message, { cause });
+      }
+    });
   }
 
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
@@ -88,6 +101,7 @@ export class Stream {
     }
     const isOpen = hrana.isInTransaction(reply);
     this.#baton = isOpen ? reply.baton : null;
+    this.#isProvisional = isOpen && (this.#isProvisional || reply.notice === "provisional");
     // If the statement failed, it committed nothing.
     this.#wasEnded = false;
     const result = hrana.executeResult(reply);

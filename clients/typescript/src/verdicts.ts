@@ -11,8 +11,12 @@ import { jsonOf, type NoReply, type Reply } from "./http.js";
 /** The owner gives these, having found no earlier copy under the key. It will run no later one. */
 export const FROM_THE_OWNER: ReadonlySet<string> = new Set([
   "BAD_FILE",
+  "BAD_TIMER",
+  "CANCELLED",
   "DATABASE_EXISTS",
   "DATABASE_QUOTA_EXCEEDED",
+  "FENCED",
+  "LEASE_HELD",
   "NO_SUCH_DATABASE",
   "OUT_OF_MEMORY",
   "QUARANTINED",
@@ -21,6 +25,8 @@ export const FROM_THE_OWNER: ReadonlySet<string> = new Set([
   "STORAGE_QUOTA_EXCEEDED",
   "TOO_LARGE_FOR_NODE",
   "TOO_MANY_COLD_PAGES",
+  "TOO_MANY_LEASES",
+  "UPGRADE_NEEDED",
 ]);
 
 /** The request's own bytes are at fault, so no node can have taken them. */

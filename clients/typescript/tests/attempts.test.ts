@@ -120,13 +120,15 @@ test.for(["a subgraph", "a subagent", "a tool that ignores signals"] as const)(
   },
 );
 
-test("a queue that outlives an aborted node can call a tool", async () => {
-  const [pay, jobs] = [step(), [] as Promise<object>[]];
-  await abortIn(async (plan) => {
-    jobs.push(WORK["a tool that ignores signals"](plan, pay));
-    return {};
+test("a queue that outlives an aborted node can call a tool, with its job's config", async () => {
+  const [pay, queues] = [step(), [] as AsyncResource[]];
+  await abortIn((plan) => {
+    queues.push(new AsyncResource("queue"));
+    return plan();
   });
-  await jobs[0];
+  const enqueue = (config: object) =>
+    queues[0]?.runInAsyncScope(() => deafTool(pay).invoke({}, config));
+  await run(async () => Object(await enqueue(getConfig())), {});
   expect(pay).toHaveBeenCalledOnce();
 });
 
@@ -189,17 +191,8 @@ async function paymentsInATakeover() {
   return tasks;
 }
 
-// See journal/bugs/tool_runs_twice.md.
-knownBug(
-  "a worker that resumes does not run the node that another is in",
-  /to have a length of 1 but got 2/,
-  async () => {
-    expect(await paymentsInATakeover()).toHaveLength(1);
-  },
-);
-
-test("both runs of such a node have one task id", async () => {
-  expect([...new Set(await paymentsInATakeover())]).toEqual([expect.any(String)]);
+test("a worker that resumes does not run the node that another is in", async () => {
+  expect(await paymentsInATakeover()).toHaveLength(1);
 });
 
 test("an aborted run does not write back a thread that is deleted next", async () => {
@@ -300,27 +293,35 @@ function withStepTimeout(node: Step, checkpointer: RoostSaver) {
   return Object.assign(builder.compile({ checkpointer }), { stepTimeout: TIMEOUT_MS });
 }
 
-// See journal/bugs/nested_saves_count_in_timeout.md.
-for (const kind of ["tasks", "a subgraph"] as const) {
-  knownBug(
-    `a stalled save in ${kind} does not count in a step's timeout`,
-    /TimeoutError/,
-    async () => {
-      const [saver, plan, stalls] = [new Disturbed(client), step(), [5 * TIMEOUT_MS]];
-      saver.before = () => sleep((plan.mock.calls.length && stalls.pop()) ?? 0);
-      const running = withStepTimeout(() => WORK[kind](plan, step()), saver).invoke(
-        {},
-        newThread(),
-      );
-      expect(
-        await running.then(
-          () => "done",
-          (error) => (error.cause ?? error).name,
-        ),
-      ).toBe("done");
-    },
+test.for(["tasks", "a subgraph"] as const)(
+  "a stalled save in %s does not count in a step's timeout",
+  async (kind) => {
+    const [saver, plan, stalls, pass] = [
+      new Disturbed(client),
+      step(),
+      [5 * TIMEOUT_MS],
+      holdTime(),
+    ];
+    saver.before = () => pass((plan.mock.calls.length && stalls.pop()) ?? 0);
+    await withStepTimeout(() => WORK[kind](plan, step()), saver).invoke({}, newThread());
+    expect(stalls).toEqual([]);
+  },
+);
+
+test("a step that is always waiting for a save still meets its timeout", async () => {
+  const saver = new Disturbed(client);
+  const now = vi.spyOn(Date, "now").mockReturnValue(Date.now());
+  onTestFinished(() => now.mockRestore());
+  saver.before = async () => void now.mockReturnValue(Date.now() + 500);
+  const toil = async () => {
+    for (;;) await task("plan", step())();
+  };
+  const running = withStepTimeout(() => Promise.all([toil(), toil(), toil()]), saver).invoke(
+    {},
+    newThread(),
   );
-}
+  expect(await running.catch((error) => (error.cause ?? error).name)).toBe("TimeoutError");
+});
 
 test("a step that hangs still meets its timeout", async () => {
   const node = () => task("plan", step())().then(() => new Promise<object>(() => {}));
@@ -329,8 +330,7 @@ test("a step that hangs still meets its timeout", async () => {
   expect(await running.catch((error) => (error.cause ?? error).name)).toBe("TimeoutError");
 });
 
-// See journal/bugs/tool_starts_after_cancel.md.
-knownBug("work that an aborted node detached starts no tool", /to not be called/, async () => {
+test("work that an aborted node detached starts no tool", async () => {
   const [pay, detached] = [step(), [] as Promise<object>[]];
   await abortIn(async (plan) => {
     detached.push(WORK["a tool that ignores signals"](plan, pay));

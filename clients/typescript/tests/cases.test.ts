@@ -4,7 +4,7 @@ import { AsyncResource } from "node:async_hooks";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BaseCheckpointSaver, MemorySaver } from "@langchain/langgraph";
-import { describe, expect, inject, type TestContext, test } from "vitest";
+import { describe, expect, inject, type TestContext, test, vi } from "vitest";
 import { Client, Conflict, type Database } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Death, Disturbed } from "./disturbed.js";
@@ -16,6 +16,13 @@ const client = new Client(inject("urls"));
 const plain = new RoostSaver(client);
 // Outside any run's context, where a rival would pass for a subgraph.
 const elsewhere = new AsyncResource("elsewhere");
+
+/** Its renewals never arrive, as if its worker were paused. */
+class Lapsing extends Client {
+  override database(name: string) {
+    return Object.assign(super.database(name), { renewLease: async () => {} });
+  }
+}
 
 /** All that a user sees of the last turn. */
 async function undisturbed(shape: Shape, saver: BaseCheckpointSaver, durability: Durability) {
@@ -54,14 +61,20 @@ async function disturb(
   const [acts, early] = [[] as string[], [] as string[]];
   const noted = { txid: 0, file: new Blob(), contents: [""] };
   const events: Record<string, () => unknown> = {
-    "a rival's turn": () => take(other, { input: "rival" }, config, "exit"),
+    "a rival's turn": async () => {
+      await vi.waitUntil(async () => (await database.leaseState("run")) !== "held", 60_000);
+      await take(other, { input: "rival" }, config, "exit");
+    },
     "a deletion": () => database.delete(),
     "a restore": () => database.restore(noted.txid),
     "an import": () => database.importFile(noted.file),
     "a stall": () => sleep(30),
     "a lost reply": () => start.proxy.faults.push(LOST_REPLY),
   };
-  const saver = new Disturbed(event === "a lost reply" ? new Client(start.proxy.url) : client);
+  const saver =
+    event === "a rival's turn"
+      ? new Disturbed(new Lapsing(inject("urls")), { leaseMs: 1 })
+      : new Disturbed(event === "a lost reply" ? new Client(start.proxy.url) : client);
   saver.isUpdating = turn.update !== undefined;
   saver.before = async (save) => {
     if (event === "the worker's death" && save >= at) throw new Death();
@@ -152,7 +165,8 @@ for (const [name, shape] of Object.entries(CASES.shapes)) {
 test.for(Object.entries(CASES.stored))(
   "a thread of an earlier release goes on: %s",
   async ([file, shape]) => {
-    const [graph, config] = [build(shape.graph, plain), newThread()];
+    // That release's tests asked in other words, and an answer goes only to its own question.
+    const [graph, config] = [build(shape.graph, plain, undefined, "May I?"), newThread()];
     const database = client.database(await plain.databaseName(config.configurable.thread_id));
     await database.importFile(readFileSync(new URL(`stored/${file}`, import.meta.url)));
     const returned = await take(graph, shape.turns.at(-1) as Turn, config);

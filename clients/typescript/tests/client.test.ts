@@ -134,7 +134,7 @@ test("a wait ends with a change, its time or a deletion", async () => {
 });
 
 test("a direct client comes to send each database's SQL to its home", async () => {
-  const direct = new Client(inject("urls"), { direct: true });
+  const direct = new Client(inject("urls"));
   const databases = Array.from({ length: 16 }, () => direct.database(randomUUID()));
   const readAll = () => Promise.all(databases.map((db) => db.execute("SELECT 1")));
   for (const _ of inject("urls")) await readAll();

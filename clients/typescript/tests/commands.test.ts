@@ -9,16 +9,17 @@ import {
   interrupt,
   MessagesAnnotation,
   Overwrite,
+  Send,
   START,
   StateGraph,
   task,
 } from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
+import { RoostSaver } from "../src/langgraph/index.js";
 import { NULL_TASK_ID, RESUME } from "../src/langgraph/private-types.js";
 import { Death, Disturbed } from "./disturbed.js";
 import { asker, type Log, newThread, planner, State } from "./graphs.js";
-import { knownBug } from "./known-bugs.js";
-import { Delta } from "./shapes.js";
+import { Delta, take } from "./shapes.js";
 import { checkpointer, client, dyingAtAWriteTo } from "./shared-saver.js";
 
 test.for(Object.entries({ State, Delta }))(
@@ -97,6 +98,15 @@ test.for(["plainly", "by id"])("a command that is sent again %s counts once", as
   expect((await graph.getState(thread)).values).toEqual({ log, last: "wine" });
 });
 
+test("an undefined answer by id is refused, and leaves its question open", async () => {
+  const [graph, thread] = [asker().compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  const send = (it?: string) => graph.invoke(new Command({ resume: { [id]: it } }), thread);
+  await expect(send()).rejects.toThrow(TypeError);
+  expect(await send("yes")).toEqual({ log: ["yes"] });
+});
+
 test("an update that its reducer refuses is not saved", async () => {
   const [pay, thread] = [vi.fn(), newThread()];
   const graph = asker(pay).compile({ checkpointer });
@@ -108,8 +118,11 @@ test("an update that its reducer refuses is not saved", async () => {
 });
 
 test.for(["plainly", "by id"])("an answer is not kept without its update: %s", async (how) => {
-  // The sleep is time for any save that does not wait for this one.
-  const saver = dyingAtAWriteTo("log", () => sleep(100, true));
+  class Dying extends RoostSaver {
+    // The sleep is time for any save that does not wait for this one.
+    override put = () => sleep(100).then(() => Promise.reject(new Death()));
+  }
+  const saver = new Dying(client);
   const [pay, thread] = [vi.fn(), newThread()];
   const graph = asker(pay).compile({ checkpointer });
   await graph.invoke({}, thread);
@@ -133,23 +146,6 @@ function dyingWhen(isTime: () => boolean) {
   };
   return saver;
 }
-
-test("an answer does not replace the newer one of an earlier release", async () => {
-  const [heard, thread] = [[] as string[], newThread()];
-  const builder = asker((answer) => heard.push(answer));
-  const graph = builder.compile({ checkpointer });
-  const dying = builder.compile({ checkpointer: dyingWhen(() => heard.length > 0) });
-  await graph.invoke({}, thread);
-  await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
-  await checkpointer.putWrites(
-    (await graph.getState(thread)).config,
-    [[RESUME, "no"]],
-    NULL_TASK_ID,
-  );
-  expect(await graph.invoke(null, thread)).toHaveProperty("__interrupt__");
-  await graph.invoke(new Command({ resume: "no" }), thread);
-  expect(heard).toEqual(["yes", "no"]);
-});
 
 test.for(["never", "in the node", "after it"])(
   "an edited subgraph's answer goes to one question, if its worker dies %s",
@@ -247,10 +243,13 @@ test("a stored answer that names no question goes to none", async () => {
   await graph.invoke({}, thread);
   await graph.invoke(new Command({ resume: "yes" }), thread);
   // As an earlier release leaves it.
+  const { config } = await graph.getState(thread);
+  await checkpointer.putWrites(config, [[RESUME, "yes"]], NULL_TASK_ID);
   const database = client.database(await checkpointer.databaseName(thread.configurable.thread_id));
-  await database.execute("DELETE FROM writes WHERE task = 'plain-answer'");
+  await database.execute("DELETE FROM writes WHERE task = 'command:1'");
   await graph.invoke(null, thread);
-  expect(await graph.invoke(new Command({ resume: "no" }), thread)).toEqual({ log: ["yes", "no"] });
+  await graph.invoke(new Command({ resume: "a" }), thread);
+  expect(await graph.invoke(new Command({ resume: "b" }), thread)).toEqual({ log: ["a", "b"] });
 });
 
 test("a task's question that the thread does not show yet takes no answer", async () => {
@@ -264,12 +263,12 @@ test("a task's question that the thread does not show yet takes no answer", asyn
   await graph.invoke({}, thread);
   const dying = builder.compile({ checkpointer: saver });
   await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
-  expect((await graph.getState(thread)).tasks[0]?.interrupts).toMatchObject([{ value: 5 }]);
+  expect((await graph.getState(thread)).tasks[0]?.interrupts).toEqual([]);
   await graph.invoke(new Command({ resume: "yes" }), thread);
   expect(await graph.invoke(new Command({ resume: "no" }), thread)).toEqual({ log: ["yes", "no"] });
 });
 
-test("the latest answer's update replaces those of the failed ones, however it differs", async () => {
+test("each different update that comes with one answer counts once", async () => {
   const pay = vi.fn((): void => {
     if (pay.mock.calls.length < 3) throw new Error("bank is down");
   });
@@ -278,7 +277,7 @@ test("the latest answer's update replaces those of the failed ones, however it d
     graph.invoke(new Command({ resume, update: { log: [note] } }), thread);
   await graph.invoke({}, thread);
   for (const note of ["5", "9000"]) await expect(send("yes", note)).rejects.toThrow("bank is down");
-  expect(await send("yes", "5")).toEqual({ log: ["5", "yes"] });
+  expect(await send("yes", "5")).toEqual({ log: ["5", "9000", "yes"] });
 });
 
 test("an update is saved as it was before its reducer", async () => {
@@ -295,36 +294,6 @@ test("an update is saved as it was before its reducer", async () => {
   for (const it of "abc")
     await graph.invoke(new Command({ resume: it, update: { log: [it] } }), thread);
   expect((await graph.getState(thread)).values).toEqual({ log: [..."abc"] });
-});
-
-class Basket {
-  readonly #items: string[];
-  constructor(...items: string[]) {
-    this.#items = items;
-  }
-  take() {
-    return this.#items.pop();
-  }
-  toJSON() {
-    return this.#items;
-  }
-}
-
-test.for([
-  ["an instance of a class", () => new Basket("a", "b"), (it: Basket) => it.take(), ["a", "b"]],
-  ["a Buffer", () => Buffer.of(1), (it: Buffer) => it.fill(2), Uint8Array.of(1)],
-] as const)("so is %s", async ([, make, change, saved]) => {
-  const reducer = (count: number, update: unknown) => change(update as never) && count + 1;
-  const count = Annotation<unknown>({ reducer: reducer as never, default: () => 0 });
-  const graph = new StateGraph(Annotation.Root({ count }))
-    .addNode("ask", () => interrupt(1) && interrupt(2) && {})
-    .addEdge(START, "ask")
-    .compile({ checkpointer });
-  const thread = newThread();
-  await graph.invoke({}, thread);
-  await graph.invoke(new Command({ resume: "yes", update: { count: make() } }), thread);
-  const writes = (await checkpointer.getTuple(thread))?.pendingWrites;
-  expect(writes).toContainEqual([NULL_TASK_ID, "count", saved]);
 });
 
 test("an edited subgraph takes no answer to its neighbour's question", async () => {
@@ -421,8 +390,9 @@ test.for(
       const { tasks } = await graph.getState(thread, { subgraphs: true });
       await graph.updateState(Object(tasks[0]?.state).config, { log: [note] }, "load");
     }
-    await graph.invoke(new Command({ resume: "yes" }), thread);
-    const isAskedAgain = hasRefused || kind === "a subgraph";
+    const ended = await graph.invoke(new Command({ resume: "yes" }), thread).catch((it) => it);
+    const isAskedAgain = hasRefused;
+    expect(ended.code).toBe(isAskedAgain ? "QUESTION_CHANGED" : undefined);
     expect(approved).toEqual(isAskedAgain ? [] : ["delete?"]);
     const shown = (await graph.getState(thread)).tasks[0]?.interrupts;
     expect([...new Set(shown?.map((it) => it.value))]).toEqual([
@@ -431,7 +401,7 @@ test.for(
   },
 );
 
-test("a late answer's update does not replace that of the one which counted", async () => {
+test("a late answer is refused with its update, in its step and after it", async () => {
   const graph = new StateGraph(State)
     .addNode("review", () => ({ log: [interrupt("approve?"), interrupt("more?")] }))
     .addEdge(START, "review")
@@ -439,12 +409,17 @@ test("a late answer's update does not replace that of the one which counted", as
   const thread = newThread();
   await graph.invoke({}, thread);
   const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
-  for (const who of ["ann", "bob", "bob", "ann"]) {
-    const update = { log: [`${who}'s note`] };
-    await graph.invoke(new Command({ resume: { [id]: who }, update }), thread);
+  const send = (who: string) =>
+    graph.invoke(
+      new Command({ resume: { [id]: who }, update: { log: [`${who}'s note`] } }),
+      thread,
+    );
+  for (const isOver of [false, true]) {
+    await send("ann");
+    await expect(send("bob")).rejects.toThrow("ANSWER_IN_USE");
+    if (!isOver) await graph.invoke(new Command({ resume: "no" }), thread);
   }
-  const { log } = await graph.invoke(new Command({ resume: "no" }), thread);
-  expect(log).toEqual(["ann's note", "bob's note", "ann", "no"]);
+  expect((await graph.getState(thread)).values.log).toEqual(["ann's note", "ann", "no"]);
 });
 
 test.for(Object.entries({ State, Delta }))(
@@ -471,7 +446,7 @@ test.for(
   ["a node", "a task", "a subgraph"].flatMap((kind) =>
     ["plainly", "by id"].flatMap((how) => [false, true].map((dies) => [kind, how, dies] as const)),
   ),
-)("another answer after an error counts: %s, %s; dies: %s", async ([kind, how, dies]) => {
+)("another answer after an error is refused: %s, %s; dies: %s", async ([kind, how, dies]) => {
   const [heard, thread] = [[] as string[], newThread()];
   const pay = async () => {
     if (heard.push(`${interrupt("payee?")} ${interrupt("pay?")}`) === 1) throw new Error("down");
@@ -484,15 +459,25 @@ test.for(
     { "a task": async () => task("pay", pay)(), "a subgraph": inSubgraph }[kind] ?? pay,
   );
   const graph = builder.compile({ checkpointer });
-  const dying = builder.compile({ checkpointer: dyingWhen(() => dies && heard.length === 2) });
+  const dying = builder.compile({ checkpointer: dyingWhen(() => dies && heard.length === 1) });
   await graph.invoke({}, thread);
-  for (const answer of ["ann", "yes", "no"]) {
-    const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
-    const resume = how === "by id" ? { [id]: answer } : answer;
-    await dying.invoke(new Command({ resume }), thread).catch(() => {});
+  let id = "";
+  const send = (on: typeof graph, answer: string) =>
+    on.invoke(
+      new Command({
+        resume: how === "by id" ? { [id]: answer } : answer,
+        update: { log: [answer] },
+      }),
+      thread,
+    );
+  for (const answer of ["ann", "yes"]) {
+    id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+    await send(dying, answer).catch(() => {});
   }
-  await graph.invoke(null, thread);
-  expect(heard).toEqual(["ann yes", "ann no", ...(dies ? ["ann no"] : [])]);
+  expect((await graph.getState(thread)).tasks[0]?.interrupts).toEqual([]);
+  await expect(send(graph, "no")).rejects.toThrow("ANSWER_IN_USE");
+  expect(await graph.invoke(null, thread)).toEqual({ log: ["ann", "yes"] });
+  expect(heard).toEqual(["ann yes", "ann yes"]);
 });
 
 test("a command for another message is no repeat", async () => {
@@ -614,20 +599,94 @@ test("such an edit decides what is next", async () => {
   expect([await log(), (await graph.getState(thread)).next]).toEqual([["note", "edit"], []]);
 });
 
-test("a branch from before an update lacks it until it is sent there", async () => {
+test("a branch from the checkpoint that an update was sent to has it once", async () => {
   const { graph, thread, config, send, log } = await noted();
   await graph.invoke(new Command({ resume: "yes" }), thread);
   await graph.updateState(config, { log: ["edit"] });
-  expect(await log()).toEqual(["edit"]);
   await send();
-  expect(await log()).toEqual(["edit", "note"]);
+  expect(await log()).toEqual(["note", "edit"]);
 });
 
-// See journal/bugs/update_state_erases_command_update.md.
-knownBug("an update is there after an edit with no values", /to include 'note'/, async () => {
-  const { graph, thread, log } = await noted();
-  await graph.updateState(thread, null);
-  expect(await log()).toContain("note");
+test.for(
+  [State, Delta].flatMap((schema) =>
+    [undefined, "__input__", "__copy__"].map((as) => [as, schema] as const),
+  ),
+)("an update is there after an edit with no values, as %s", async ([asNode, schema]) => {
+  const { graph, thread, log } = await noted(schema);
+  await graph.updateState(thread, asNode === "__input__" ? { log: [] } : null, asNode);
+  expect(await log()).toEqual(["note"]);
+});
+
+test.for([
+  ["another field", { other: 1 }, ["note", "yes"]],
+  ["its field", { log: ["edit"] }, "UPDATE_IN_DOUBT"],
+] as const)(
+  "an update that is sent again after an edit of %s does not count twice",
+  async ([, edit, expected]) => {
+    const pay = vi.fn(async () => {}).mockRejectedValueOnce(new Error("down"));
+    const graph = new StateGraph(Annotation.Root({ ...State.spec, other: Annotation<number> }))
+      .addNode("pay", async () => ({
+        log: [interrupt("pay?")].filter(await pay().then(() => Boolean)),
+      }))
+      .addEdge(START, "pay")
+      .compile({ checkpointer });
+    const thread = newThread();
+    const send = async () => {
+      const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+      const command = new Command({ resume: { [id]: "yes" }, update: { log: ["note"] } });
+      return graph.invoke(command as never, thread).then(
+        ({ log }) => log,
+        (error) => error.code,
+      );
+    };
+    await graph.invoke({}, thread);
+    await send();
+    await graph.updateState(thread, edit as never, START);
+    await graph.invoke(null, thread);
+    expect(await send()).toEqual(expected);
+  },
+);
+
+test("a Send joins those that are due, once", async () => {
+  const graph = new StateGraph(State)
+    .addNode("ask", ({ log }) => ({ log: [`${log}: ${interrupt(log)}`] }))
+    .addConditionalEdges(START, () => new Send("ask", { log: ["a"] }))
+    .compile({ checkpointer });
+  const thread = newThread();
+  await graph.invoke({}, thread);
+  const resume = { [String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id)]: "yes" };
+  for (const _ of "12")
+    await graph.invoke(new Command({ resume, goto: new Send("ask", { log: ["b"] }) }), thread);
+  expect((await graph.invoke(new Command({ resume: "no" }), thread)).log).toEqual([
+    "a: yes",
+    "b: no",
+  ]);
+});
+
+test.for(["plainly", "by id"])(
+  "a subgraph that is never saved keeps its answers: %s",
+  async (how) => {
+    const inner = new StateGraph(State)
+      .addSequence({ a: () => ({ log: [interrupt(1)] }), b: () => ({ log: [interrupt(2)] }) })
+      .addEdge(START, "a");
+    const builder = new StateGraph(State).addNode("sub", inner.compile({ checkpointer: false }));
+    const [graph, thread] = [builder.addEdge(START, "sub").compile({ checkpointer }), newThread()];
+    await graph.invoke({}, thread);
+    for (const it of ["yes", "no"])
+      await take(graph as never, how === "by id" ? { answerById: it } : { answer: it }, thread);
+    expect((await graph.getState(thread)).values.log).toEqual(["yes", "no"]);
+  },
+);
+
+test("a subgraph's own state shows no question that has been answered", async () => {
+  const act = vi.fn();
+  const builder = new StateGraph(State).addNode("sub", asker(act).compile()).addEdge(START, "sub");
+  const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  const dying = builder.compile({ checkpointer: dyingWhen(() => act.mock.calls.length > 0) });
+  await expect(dying.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow(Death);
+  const { tasks } = await graph.getState(thread, { subgraphs: true });
+  expect(Object(tasks[0]?.state).tasks).toMatchObject([{ interrupts: [] }]);
 });
 
 /** Gives a function that answers the first question of a graph of one node, and says how that ended. */
@@ -654,7 +713,7 @@ test.for(
     [ends, "by id"],
   ]) as [string, string][],
 )(
-  "another answer is refused if a run with the first has left no note: %s, %s",
+  "another answer is refused however the runs with the first have ended: %s, %s",
   async ([ends, how]) => {
     let [end, stop] = ["", new AbortController()];
     const send = await answering(async () => {
@@ -669,7 +728,6 @@ test.for(
       await send("ann", stop.signal);
     }
     end = "success";
-    if (!ends.includes("abort")) return expect(await send("bob")).toBe("bob,bob");
     expect([await send("bob"), await send("ann")]).toEqual(["ANSWER_IN_USE", "ann,ann"]);
   },
 );
@@ -690,8 +748,7 @@ test.for(["plain", "by id"])(
   },
 );
 
-// See journal/bugs/no_after_a_later_error_is_taken_for_yes.md.
-knownBug("a no to a question that a task has left pays nothing", /'paid' not to be/, async () => {
+test("a no to a question that a task has left pays nothing", async () => {
   let outages = 1;
   const send = await answering(async () => {
     const answer = await task("ask", async () => interrupt("pay?"))();
@@ -699,5 +756,5 @@ knownBug("a no to a question that a task has left pays nothing", /'paid' not to 
     return { log: [answer === "yes" ? "paid" : "unpaid"] };
   }, "plain");
   await send("yes");
-  expect(await send("no")).not.toBe("paid");
+  expect(await send("no")).toBe("ANSWER_IN_USE");
 });

@@ -2,14 +2,16 @@
 
 import { randomBytes } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { AIMessage } from "@langchain/core/messages";
+import { AIMessage, SystemMessage } from "@langchain/core/messages";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
   Annotation,
   Command,
+  END,
   interrupt,
   MemorySaver,
   MessagesAnnotation,
+  Overwrite,
   Send,
   START,
   StateGraph,
@@ -21,8 +23,7 @@ import { Conflict } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Disturbed } from "./disturbed.js";
 import { type Log, newThread, planner, State } from "./graphs.js";
-import { knownBug } from "./known-bugs.js";
-import { build, stateOf, take } from "./shapes.js";
+import { build, Delta, stateOf, take } from "./shapes.js";
 import { checkpointer, client } from "./shared-saver.js";
 
 const input = { log: [] };
@@ -155,18 +156,20 @@ test.for(["two nodes ask", "a node asks twice", "a task asks"])(
 );
 
 test.for(["subgraph", "remembering"])(
-  "after an edit, a plain answer does what it does under LangGraph's own saver: %s",
+  "a plain answer reaches its question after an edit: %s",
   async (kind) => {
-    const play = async (saver: RoostSaver | MemorySaver, isOfRoot: boolean) => {
-      const [graph, thread] = [build(kind, saver), newThread()];
+    for (const isOfRoot of [true, false]) {
+      const [graph, thread] = [build(kind, checkpointer), newThread()];
       await take(graph, { input: "one" }, thread);
       const root = await graph.getState(thread, { subgraphs: true });
       const edited = isOfRoot ? root : (root.tasks[0]?.state as typeof root);
       await graph.updateState(edited.config, { log: ["edit"] }, "plan");
-      return take(graph, { answer: "yes" }, thread);
-    };
-    for (const isOfRoot of [true, false]) {
-      expect(await play(checkpointer, isOfRoot)).toEqual(await play(new MemorySaver(), isOfRoot));
+      const log = await take(graph, { answer: "yes" }, thread);
+      // An edit of the root begins the subgraph again, unless that remembers its call.
+      const ofRoot =
+        kind === "subgraph" ? "edit,one,did plan,edit,did plan" : "edit,one,did plan,did plan";
+      const between = isOfRoot ? ofRoot : "one,did plan,did plan,edit";
+      expect(`${log}`).toBe(`one,did plan,${between},yes,did pay`);
     }
   },
 );
@@ -302,7 +305,7 @@ test("a default is saved before a node acts on it, and only once", async () => {
 });
 
 test.for([Infinity, 0n, new URL("http://localhost")])(
-  "a default that the serializer would change is made anew: %s",
+  "a default that the serializer would change is not changed: %s",
   async (value) => {
     const [graph, thread] = [withDefault(() => value), newThread()];
     await graph.invoke(input, thread);
@@ -310,17 +313,126 @@ test.for([Infinity, 0n, new URL("http://localhost")])(
   },
 );
 
-// See journal/bugs/js_default_is_never_saved.md.
-knownBug(
-  "such a default is the same at the next read",
-  /expected 1970.* to deeply equal 1970/,
-  async () => {
-    let calls = 0;
-    const [graph, thread] = [withDefault(() => new Date(calls++)), newThread()];
-    const { value } = await graph.invoke(input, thread);
-    expect((await graph.getState(thread)).values.value).toEqual(value);
+test("such a default is the same at the next read, and after an edit", async () => {
+  let calls = 0;
+  const [graph, thread] = [withDefault(() => new Date(calls++)), newThread()];
+  const { value } = await graph.invoke(input, thread);
+  expect((await graph.getState(thread)).values.value).toEqual(value);
+  await graph.updateState(thread, { log: ["a note"] });
+  expect((await graph.invoke(new Command({ resume: "yes" }), thread)).value).toEqual(value);
+});
+
+test("a default message that varies is saved too", async () => {
+  const [graph, thread] = [withDefault(() => [new SystemMessage(`${Math.random()}`)]), newThread()];
+  const { value } = await graph.invoke(input, thread);
+  expect((await graph.getState(thread)).values.value[0].content).toBe(value[0]?.content);
+});
+
+test("a default that varies and cannot be stored is refused before any node acts", async () => {
+  class Order {
+    readonly id = Math.random();
+  }
+  const act = vi.fn();
+  const running = withDefault(() => new Order(), act).invoke(input, newThread());
+  await expect(running).rejects.toThrow("UNSAVED_DEFAULT");
+  expect(act).not.toHaveBeenCalled();
+});
+
+test("a node's edit in place is saved, and outlives later steps and edits", async () => {
+  const [used, thread] = [[] as string[], newThread()];
+  const graph = withDefault<string[]>(
+    () => [],
+    (value) => value.push("x") && used.push(value.join("")),
+  );
+  await graph.invoke({ value: ["a"] }, thread);
+  expect((await graph.getState(thread)).values.value).toEqual(["a", "x"]);
+  await graph.updateState(thread, { log: ["a note"] });
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect(used).toEqual(["ax", "axx"]);
+  expect((await graph.getState(thread)).values.value).toEqual([..."axx"]);
+});
+
+function editing(nodes: Record<string, (log: string[]) => unknown>, schema = State) {
+  const builder = new StateGraph(schema);
+  for (const [name, node] of Object.entries(nodes)) {
+    const work = async ({ log }: Log) => ((await node(log)) ? {} : {});
+    builder.addNode(name, work).addEdge(START, name);
+  }
+  return builder.compile({ checkpointer });
+}
+
+test.for(["the finished node", "the asker"])(
+  "an edit in place by %s counts once after a question",
+  async (editor) => {
+    const graph = editing({
+      done: (log) => sleep(20, editor === "the asker" || log.push("edit")),
+      ask: (log) => (editor !== "the asker" || log.push("edit")) && interrupt("?"),
+    });
+    const thread = newThread();
+    await graph.invoke({ log: ["a"] }, thread);
+    const { log } = await graph.invoke(new Command({ resume: "yes" }), thread);
+    expect([log, (await graph.getState(thread)).values.log]).toEqual([
+      ["a", "edit"],
+      ["a", "edit"],
+    ]);
   },
 );
+
+test.for([false, true])(
+  "a DeltaChannel keeps an edit in place; its step stops: %s",
+  async (stops) => {
+    const nodes = { done: (log: string[]) => log.push("edit"), ask: () => stops && interrupt("?") };
+    const [graph, thread] = [editing(nodes, Delta), newThread()];
+    await graph.invoke({ log: ["a"] }, thread);
+    if (stops) await graph.invoke(new Command({ resume: "yes" }), thread);
+    expect((await graph.getState(thread)).values.log).toEqual(["a", "edit"]);
+  },
+);
+
+test.for(["a DeltaChannel", "a step that stops"])(
+  "an item that is moved between two lists is an edit too: %s",
+  async (kind) => {
+    type Board = { todo: string[]; done: string[] };
+    const move = (log: unknown[]) =>
+      (log[0] as Board).done.push(...(log[0] as Board).todo.splice(0));
+    const stops = kind === "a step that stops";
+    const graph = editing({ move, ask: () => stops && interrupt("?") }, stops ? State : Delta);
+    const thread = newThread();
+    await graph.invoke({ log: [{ todo: ["x"], done: [] }] as never }, thread);
+    if (stops) await graph.invoke(new Command({ resume: "yes" }), thread);
+    expect((await graph.getState(thread)).values.log).toEqual([{ todo: [], done: ["x"] }]);
+  },
+);
+
+test("so is a change of an error's message", async () => {
+  const reword = (log: unknown[]) => Object.assign(log[0] as Error, { message: "edit" });
+  const [graph, thread] = [editing({ reword, ask: () => interrupt("?") }), newThread()];
+  await graph.invoke({ log: [new Error("a")] as never }, thread);
+  await graph.invoke(new Command({ resume: "yes" }), thread);
+  expect((await graph.getState(thread)).values.log).toEqual([new Error("edit")]);
+});
+
+test("an update that would drop one is refused, unless it sets that whole field", async () => {
+  const graph = editing({ done: (log) => log.push("edit"), ask: () => interrupt("?") });
+  const thread = newThread();
+  await graph.invoke({ log: ["a"] }, thread);
+  await expect(graph.updateState(thread, { log: ["b"] }, "ask")).rejects.toThrow("EDIT_IN_DOUBT");
+  await expect(graph.updateState(thread, null, END)).rejects.toThrow("EDIT_IN_DOUBT");
+  await graph.updateState(thread, { log: new Overwrite(["a", "edit", "b"]) }, "ask");
+  expect((await graph.getState(thread)).values.log).toEqual(["a", "edit", "b"]);
+});
+
+test("one whose field has had another change since is refused", async () => {
+  const graph = editing({
+    done: (log) => log.push("one"),
+    ask: (log) => interrupt("?") && log.push("two"),
+  });
+  const thread = newThread();
+  await graph.invoke({ log: ["a"] }, thread);
+  for (const given of [new Command({ resume: "yes" }), null]) {
+    await expect(graph.invoke(given as never, thread)).rejects.toThrow("EDIT_IN_DOUBT");
+  }
+});
 
 test("replies in another order do not swap the results of parallel subgraphs", async () => {
   let calls = 0;

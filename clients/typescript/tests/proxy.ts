@@ -1,4 +1,5 @@
-// A proxy to a real node, which records requests and spoils them to order.
+// A proxy to a real node, which records requests and spoils them to order. It only passes on a
+// client's question for the time.
 
 import { once } from "node:events";
 import { createServer } from "node:http";
@@ -30,6 +31,10 @@ export async function startProxy(whenOver = onTestFinished) {
     seen: [] as { headers: Record<string, string>; body: string }[],
   };
   const server = createServer(async (request, response) => {
+    if (request.url === "/health") {
+      response.end(await (await fetch(`${inject("urls")[0]}/health`)).text());
+      return;
+    }
     const body = await buffer(request);
     const ours = Object.entries(request.headers).filter(([name]) => /^(roost|idem)/.test(name));
     const headers = Object.fromEntries(ours) as Record<string, string>;

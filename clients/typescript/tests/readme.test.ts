@@ -8,7 +8,7 @@ test("the README's examples run on the built package, and print what they say", 
   const input = examples.replace(/http:\/\/127.0.0.1:808(\d)/g, (_, n) =>
     String(inject("urls")[n]),
   );
-  const promised = [...examples.matchAll(/^console.log.*\/\/ (.*)/gm)].map(([, line]) => line);
+  const promised = [...examples.matchAll(/^ *console.log.*\/\/ (.*)/gm)].map(([, line]) => line);
   const env = { NO_COLOR: "1" };
   const printed = execFileSync(process.execPath, ["--input-type=module"], { input, env });
   expect(printed.toString().trim().split("\n")).toEqual(promised);

@@ -89,13 +89,43 @@ test("a write whose key was lost between two copies of a proxy does not apply ag
   expect(await rows()).toHaveLength(2);
 });
 
-test("a client whose clock is behind dates its request by the node's", async () => {
+test.each([-3_600_000, 300_000])("a clock that is %i ms ahead dates no request", async (leadMs) => {
   const { proxy, db, rows } = await setUp();
   const now = Date.now.bind(Date);
-  const slowClock = vi.spyOn(Date, "now").mockImplementation(() => now() - 3_600_000);
-  await db.execute(INSERT).finally(() => slowClock.mockRestore());
+  const wrongClock = vi.spyOn(Date, "now").mockImplementation(() => now() + leadMs);
+  const fresh = new roost.Client(proxy.url).database(db.name);
+  await fresh.execute(INSERT).finally(() => wrongClock.mockRestore());
   const leads = proxy.seen.map(({ headers }) => Number(headers["roost-not-after"]) - now() / 1000);
-  expect(leads).toEqual([expect.closeTo(-3120, -2), expect.closeTo(480, -2)]);
+  expect(leads).toEqual([expect.closeTo(480, -2)]);
+  expect(await rows()).toHaveLength(1);
+});
+
+test("a client whose steady clock has stood still dates its request anew", async () => {
+  const { proxy, db, rows } = await setUp();
+  await db.execute("SELECT 1");
+  const now = performance.now.bind(performance);
+  const slowClock = vi.spyOn(performance, "now").mockImplementation(() => now() - 3_600_000);
+  await db.execute(INSERT).finally(() => slowClock.mockRestore());
+  const leads = proxy.seen.map((it) => Number(it.headers["roost-not-after"]) - Date.now() / 1000);
+  expect(leads.slice(1)).toEqual([expect.closeTo(-3120, -2), expect.closeTo(480, -2)]);
+  expect(await rows()).toHaveLength(1);
+});
+
+test("a call that is in doubt can be settled", async () => {
+  const { proxy, db, rows } = await setUp();
+  const client = new roost.Client(proxy.url);
+  const inDoubt = (forwards: boolean, call: () => Promise<unknown>) => {
+    proxy.faults = [{ forwards }, EXPIRED];
+    return call().catch((error) => error) as Promise<roost.OutcomeUnknown>;
+  };
+  const doubt = await inDoubt(true, () => db.execute(INSERT));
+  proxy.faults = [EXPIRED];
+  await expect(client.settle(doubt)).rejects.toThrow(roost.OutcomeUnknown);
+  expect(await client.settle(doubt)).toBe(true);
+  expect(await client.settle(await inDoubt(false, () => db.execute(INSERT)))).toBe(false);
+  expect(await client.settle(await inDoubt(true, () => db.fork(`${db.name}-copy`)))).toBe(true);
+  const failed = await inDoubt(true, () => db.batch(["DELETE FROM missing"]));
+  await expect(client.settle(failed)).rejects.toThrow(roost.SqlError);
   expect(await rows()).toHaveLength(1);
 });
 
@@ -120,6 +150,21 @@ test("a transaction with an unanswered statement is lost, but not one with an un
   await expect(leaveUnanswered("/* done */ commit")).rejects.toThrow("TRANSACTION_ENDED");
   await expect(leaveUnanswered(INSERT)).rejects.toThrow(roost.TransactionLost);
   expect(await rows()).toHaveLength(1);
+});
+
+test("an error leaves a provisional transaction only if its end is answered", async () => {
+  const { proxy, db } = await setUp();
+  const client = new roost.Client(proxy.url);
+  const refuse = (reads: roost.Reads, faults: Fault[]) =>
+    client.database(db.name, { reads }).transaction(async (transaction) => {
+      await transaction.execute("SELECT n FROM t");
+      proxy.faults = faults;
+      throw new RangeError("there is none");
+    });
+  await expect(refuse("provisional", [])).rejects.toThrow(RangeError);
+  await expect(refuse("provisional", [LOST_REPLY, EXPIRED])).rejects.toThrow(roost.TransactionLost);
+  await expect(refuse("quick", [LOST_REPLY, EXPIRED])).rejects.toThrow(RangeError);
+  expect(() => client.database(db.name, { strict: true, reads: "quick" })).toThrow(TypeError);
 });
 
 test("calls on a whole database survive a lost reply, and half of an export is none", async () => {

@@ -112,7 +112,7 @@ test.for(["an answer", "nothing"])(
   },
 );
 
-test.for(["turn", "update", "deletion"])("a run does not hide another's %s", async (kind) => {
+test.for(["save by hand", "deletion"])("a run does not hide another's %s", async (kind) => {
   const [other, thread] = [planner().compile({ checkpointer }), newThread()];
   let isDone = false;
   const act = vi.fn(() => vi.waitUntil(() => isDone, 60_000));
@@ -121,8 +121,8 @@ test.for(["turn", "update", "deletion"])("a run does not hide another's %s", asy
     .invoke(input, thread)
     .catch((error) => error);
   await vi.waitUntil(() => act.mock.calls.length, 60_000);
-  if (kind === "turn") await other.invoke({ log: ["other"] }, thread);
-  if (kind === "update") await other.updateState(thread, { log: ["other"] }, "plan");
+  if (kind === "save by hand")
+    await checkpointer.putWrites((await other.getState(thread)).config, [["log", []]], "other");
   if (kind === "deletion") await checkpointer.deleteThread(thread.configurable.thread_id);
   const { values } = await other.getState(thread);
   isDone = true;

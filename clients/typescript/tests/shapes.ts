@@ -38,12 +38,17 @@ export const Delta = Annotation.Root({
     }),
 }) as unknown as typeof State;
 
-export function build(kind: string, checkpointer: BaseCheckpointSaver, act: Act = () => {}): Graph {
+export function build(
+  kind: string,
+  checkpointer: BaseCheckpointSaver,
+  act: Act = () => {},
+  words?: string,
+): Graph {
   const step =
     (name: string, asks = 0) =>
     ({ log }: Log) => {
       const answers = Array.from({ length: asks }, (_, at): string =>
-        interrupt(`May I? (${name} ${at})`),
+        interrupt(words ?? `May I? (${name} ${at})`),
       );
       act(name, [...log, ...answers]);
       return { log: [...answers, `did ${name}`] };

@@ -1,13 +1,13 @@
 // A subgraph under a thread id of its own. `test_langgraph_subagents.py` tries the same in Python.
 
 import { AsyncResource } from "node:async_hooks";
-import { START, StateGraph } from "@langchain/langgraph";
+import { interrupt, MemorySaver, START, StateGraph } from "@langchain/langgraph";
 import { expect, inject, test } from "vitest";
 import { Client } from "../src/index.js";
 import { RoostSaver } from "../src/langgraph/index.js";
 import { Death, Disturbed } from "./disturbed.js";
 import { asker, newThread, planner, State } from "./graphs.js";
-import { take } from "./shapes.js";
+import { stateOf, take } from "./shapes.js";
 
 const client = new Client(inject("urls"));
 const elsewhere = new AsyncResource("elsewhere");
@@ -32,7 +32,7 @@ test("a call hides no turn of a conversation that began later", async () => {
   expect((await turn("a")).log).toContain("b");
 });
 
-test("a new answer replaces the one that was kept", async () => {
+test("an answer that was kept stands", async () => {
   const [saver, heard, own, thread] = [
     new Disturbed(client),
     [] as string[],
@@ -47,6 +47,33 @@ test("a new answer replaces the one that was kept", async () => {
   };
   await expect(take(graph, { answerById: "yes" }, thread)).rejects.toThrow(Death);
   saver.before = async () => {};
-  await take(graph, { answer: "no" }, thread);
-  expect(heard).toEqual(["yes", "no"]);
+  await expect(take(graph, { answer: "no" }, thread)).rejects.toThrow("ANSWER_IN_USE");
+  await take(graph, { answer: "yes" }, thread);
+  expect(heard).toEqual(["yes", "yes"]);
+});
+
+test.for(
+  ["another saver", "none"].flatMap((saver) =>
+    ["answer", "answerById"].flatMap((way) => [10, 1000].map((it) => [saver, way, it] as const)),
+  ),
+)("one that has %s takes an %s only for the same question: %i", async ([saver, way, then]) => {
+  const [amounts, paid, thread] = [[10], [] as unknown[], newThread()];
+  const own = { configurable: { thread_id: "other", __pregel_checkpointer: new MemorySaver() } };
+  const pay = () =>
+    paid.push([amounts.at(-1), interrupt(amounts.at(-1)), interrupt("a tip")]) && {};
+  const cashier = new StateGraph(State)
+    .addNode("pay", pay as never)
+    .addEdge(START, "pay")
+    .compile(saver === "none" ? { checkpointer: false } : {});
+  const graph = of((state) => cashier.invoke(state, own), new RoostSaver(client)) as never;
+  const answer = async (expected: unknown, word: string) => {
+    expect((await stateOf(graph, thread)).asks).toEqual([expected]);
+    await take(graph, { [way]: word }, thread);
+  };
+  await take(graph, { input: "one" }, thread);
+  amounts.push(then);
+  if (then !== 10) await expect(answer(10, "yes to 10")).rejects.toThrow("QUESTION_CHANGED");
+  await answer(then, `yes to ${then}`);
+  await answer("a tip", "no");
+  expect(paid).toEqual([[then, `yes to ${then}`, "no"]]);
 });

@@ -30,9 +30,11 @@ function keepFloats(name, value, context) {
   return name === "value" && this.type === "float" ? (context?.source ?? value) : value;
 }
 
-/** Gives the reply's JSON. After a 401 the request is sent again, with a new token and the same key. */
-export async function request(path, { patienceMs = 30_000, key, ...options } = {}) {
-  const notAfter = Math.round((Date.now() + leadMs + LAST_ARRIVAL_MS) / 1000);
+/** The `Roost-Not-After` for a key that is first used now. */
+export const lastArrival = () => Math.round((Date.now() + leadMs + LAST_ARRIVAL_MS) / 1000);
+
+/** Gives the reply's JSON, and its `Roost-Txid` as `seenTxid`. After a 401 the request is sent again, with a new token and the same key. */
+export async function request(path, { patienceMs = 30_000, key, notAfter, ...options } = {}) {
   for (;;) {
     const { token } = sessionStorage;
     $("change-token").hidden = !token;
@@ -47,7 +49,7 @@ export async function request(path, { patienceMs = 30_000, key, ...options } = {
       if (reply.ok) throw new Error("The reply broke off.");
       return { message: `HTTP status ${reply.status}` };
     });
-    if (reply.ok) return body;
+    if (reply.ok) return Object.assign(body, { seenTxid: reply.headers.get("Roost-Txid") });
     if (reply.status !== 401) throw Object.assign(new Error(body.message), { status: reply.status, code: body.code });
     if (token === sessionStorage.token) await askForToken(token ? body.message : "");
   }

@@ -7,7 +7,7 @@ import { bytes, count, plural, span } from "./format.js";
 import { resetHistory, showHistory } from "./history.js";
 import { hideList, listDatabases } from "./list.js";
 import { awaitRows } from "./rows.js";
-import { openSql, runSql } from "./sql.js";
+import { openSql, runSql, recallRows } from "./sql.js";
 import { tableButtons } from "./tables.js";
 
 const TYPING_MS = 250;
@@ -32,12 +32,13 @@ export async function openDatabase(name) {
   hideList();
   resetHistory(name, () => {
     awaitRows();
-    showDetails(name, { mayWake: true });
+    showDetails(name, { mayWake: true, isAfresh: true });
   });
-  await showDetails(name);
+  await showDetails(name, { isAfresh: true });
 }
 
-async function showDetails(name, { mayWake = false } = {}) {
+/** `isAfresh` says that the page has been opened or restored, and so shows no rows yet. */
+async function showDetails(name, { mayWake = false, isAfresh = false } = {}) {
   const [now, stored, history] = await Promise.allSettled(["", "/record", "/history"].map((part) => request(`/db/${name}${part}`)));
   if (name !== opened) return;
   const isAbsent = now.reason?.status === 404;
@@ -48,6 +49,11 @@ async function showDetails(name, { mayWake = false } = {}) {
     ...part(now, description),
     ...(isAbsent ? [] : [html("h2", {}, "In the bucket", html("small", {}, "as of its last checkpoint")), ...part(stored, record)]),
   );
+  if (isAfresh) recallRows(name, now.value?.txid);
+  if (isAbsent) {
+    awaitRows();
+    $("tables").replaceChildren();
+  }
   // Any SQL would create a database that is absent.
   if (!now.value) return;
   showHistory(history);

@@ -63,6 +63,7 @@ export async function refreshFleet() {
   showNodes(fleet.nodes, fleet.now_ms);
   showTakeovers(fleet);
   showUsage(fleet.heaviest);
+  showFailingTimers(fleet);
 }
 
 /** A node that dies takes its past with it, so the version of a point that covers most nodes stays. */
@@ -118,4 +119,15 @@ function showTakeovers({ takeovers, now_ms }) {
   };
   const none = html("li", { class: "faint" }, "None that any node remembers.");
   $("takeovers").replaceChildren(...(takeovers.length ? takeovers.map(item) : [none]));
+}
+
+function showFailingTimers({ failing_timers: failing, now_ms }) {
+  const item = ({ db, name, lease, attempt, again_ms, count: there }) => {
+    const again = again_ms > now_ms ? `comes again in ${span(again_ms - now_ms)}` : "is due";
+    const others = there > 1 ? ` The database has ${plural(there - 1, "other")}.` : "";
+    const story = `The ${lease ? "lease" : "timer"} ${name} was handed out ${attempt} times, and ${again}.${others}`;
+    return html("li", {}, html("b", {}, db), html("p", {}, story));
+  };
+  const all = html("li", { class: failing?.count ? "warn" : "faint" }, failing?.count ? `${plural(failing.count, "timer")} in all.` : "None.");
+  $("failing-timers").replaceChildren(all, ...(failing?.worst ?? []).map(item));
 }

@@ -10,19 +10,25 @@ const PAGE = 50;
 const PAGE_BYTES = 8 << 20;
 const NAMES = `SELECT name FROM builtin.pragma_table_list
   WHERE schema = 'main' AND type != 'shadow' AND name NOT GLOB 'sqlite_*' ORDER BY name`;
+const LAYOUT = [
+  "SELECT name, hidden FROM builtin.pragma_table_xinfo(?)",
+  "SELECT type, wr FROM builtin.pragma_table_list(?) WHERE schema = 'main'",
+  "SELECT name, coll FROM builtin.pragma_index_xinfo(?) WHERE key ORDER BY seqno",
+];
+const FIRST = { edge: 0 };
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 
-/** Gives each statement's result. */
+/** Gives each statement's rows, all of one state, and the txid of that state. */
 async function read(database, ...statements) {
-  const requests = [...statements.map((stmt) => ({ type: "execute", stmt })), { type: "close" }];
-  const { results } = await request(`/db/${database}/v3/pipeline`, { method: "POST", body: JSON.stringify({ requests }) });
+  const requests = [...[{ sql: "BEGIN" }, ...statements, { sql: "COMMIT" }].map((stmt) => ({ type: "execute", stmt })), { type: "close" }];
+  const { results, seenTxid } = await request(`/db/${database}/v3/pipeline`, { method: "POST", body: JSON.stringify({ requests }) });
   const failed = results.find(({ error }) => error);
   if (failed) throw new Error(failed.error.message);
-  return results.map(({ response }) => response.result);
+  return { found: results.slice(1, -2).map(({ response }) => response.result.rows), seenTxid };
 }
 
-const firstColumn = ([{ rows }]) => rows.map(([{ value }]) => value);
+const values = (rows) => rows.map((row) => row.map(({ value }) => value));
 
 /**
  * Selects a number or a NULL as it is, and any other value as its type, its size and its first bytes in hexadecimal.
@@ -39,44 +45,68 @@ function unpack(previewed, decoder) {
   return { type, value: decoder.decode(start), isCut: start.length < Number(size) };
 }
 
-/** Reads one row more than `length`, which tells whether any follow. */
-async function readPage(database, table, offset, length) {
-  const columns = { sql: "SELECT name FROM builtin.pragma_table_xinfo(?) WHERE hidden != 1", args: [{ type: "text", value: table }] };
-  const found = await read(database, columns, { sql: "PRAGMA encoding" });
-  const [names, [encoding]] = [firstColumn(found), firstColumn(found.slice(1))];
-  if (!names.length) throw new Error(`${table} is no longer there.`);
+/** Selects the SQL that gives a value exactly, with no affinity. */
+const literal = (column) => `iif(typeof(${column}) = 'text', '+CAST(x''' || hex(${column}) || ''' AS TEXT)', quote(${column}))`;
+
+/** Its columns, its text's encoding, and the terms of a key that orders its rows. A view has no key. */
+async function describe(database, table) {
+  const args = [{ type: "text", value: table }];
+  const { found } = await read(database, ...LAYOUT.map((sql) => ({ sql, args })), { sql: "PRAGMA encoding" });
+  const [columns, [kind], primary, [[encoding]]] = found.map(values);
+  if (!kind) throw new Error(`${table} is no longer there.`);
+  const [type, lacksRowid] = kind;
+  const rowid = ["rowid", "_rowid_", "oid"].find((alias) => columns.every(([name]) => name.toLowerCase() !== alias));
+  const byRowid = type !== "view" && rowid ? [rowid] : [];
+  const key = lacksRowid === "1" ? primary.map(([name, collation]) => `${quoted(name)} COLLATE ${quoted(collation)}`) : byRowid;
+  return { names: columns.filter(([, hidden]) => hidden !== "1").map(([name]) => name), encoding, key };
+}
+
+/**
+ * A page begins or ends at an edge, which is SQL that counts the rows before it. The edge is found again by its row's key
+ * when the page is read, so what others insert or delete meanwhile makes no row be skipped or shown twice.
+ */
+async function readPage(database, table, { edge, isBackward }) {
+  const { names, encoding, key } = await describe(database, table);
+  const offset = isBackward ? `max(0, (${edge}) - ${PAGE})` : `(${edge})`;
+  // The one row more tells whether any follow.
+  const page = `FROM ${quoted(table)} ${key.length ? `ORDER BY ${key}` : ""} LIMIT ${PAGE + 1} OFFSET ${offset}`;
   // A character takes up to four bytes.
   const most = Math.min(4 * CHARACTERS_SHOWN, Math.floor(PAGE_BYTES / PAGE / names.length));
-  const sql = `SELECT ${names.map((name) => preview(quoted(name), most))} FROM ${quoted(table)} LIMIT ${length + 1} OFFSET ${offset}`;
-  const [{ rows }] = await read(database, { sql });
+  const queries = [`SELECT ${offset}, (${edge})`, `SELECT ${names.map((name) => preview(quoted(name), most))} ${page}`];
+  if (key.length) queries.push(`SELECT ${key.map(literal)} ${page}`);
+  const { found: [bounds, fetched, keys], seenTxid } = await read(database, ...queries.map((sql) => ({ sql })));
+  const [start, end] = values(bounds)[0].map(Number);
+  const rows = fetched.slice(0, end - start || PAGE);
+  const edgeAt = (row, operator) => `SELECT count(*) FROM ${quoted(table)} WHERE (${key}) ${operator} (${values(keys)[row]})`;
   const decoder = new TextDecoder(encoding, { ignoreBOM: true });
-  return { cols: names.map((name) => ({ name })), rows: rows.map((row) => row.map((value) => unpack(value, decoder))) };
+  const txid = keys ? undefined : seenTxid;
+  return {
+    cols: names.map((name) => ({ name })),
+    rows: rows.map((row) => row.map((value) => unpack(value, decoder))),
+    start,
+    txid,
+    previous: start > 0 && { edge: keys?.length ? edgeAt(0, "<") : start, isBackward: true, txid },
+    next: fetched.length > rows.length && { edge: keys ? edgeAt(rows.length - 1, "<=") : start + rows.length, txid },
+  };
 }
 
-/** Counting reads the whole table, so it is done only for the last page. */
-async function lastOffset(database, table) {
-  const [total] = firstColumn(await read(database, { sql: `SELECT count(*) FROM ${quoted(table)}` }));
-  return Math.max(0, total - PAGE);
-}
-
-/** `from` is an offset, or "end". */
-async function browse(database, table, from, length = PAGE) {
+async function browse(database, table, place) {
   const isWanted = awaitRows();
   say("pages", "faint", "Reading…");
   try {
-    const offset = from === "end" ? await lastOffset(database, table) : from;
-    const { cols, rows } = await readPage(database, table, offset, length);
+    const { cols, rows, start, txid, previous, next } = await readPage(database, table, place);
     if (!isWanted()) return;
-    const hasMore = rows.splice(length).length > 0;
-    const turn = (label, to, isPossible, length) => button(label, () => browse(database, table, to, length), { disabled: isPossible ? null : "" });
+    const turn = (label, to) => button(label, () => browse(database, table, to), { disabled: to ? null : "" });
+    const mayHaveMoved = place.txid && place.txid !== txid;
     showRows({ cols, rows });
     $("pages").replaceChildren(
       html("b", {}, table),
-      html("span", { class: "faint" }, rows.length ? `rows ${count(offset + 1)} to ${count(offset + rows.length)}` : "no rows"),
-      turn("First", 0, offset > 0),
-      turn("Previous", Math.max(0, offset - PAGE), offset > 0, Math.min(PAGE, offset)),
-      turn("Next", offset + length, hasMore),
-      turn("Last", "end", hasMore),
+      html("span", { class: "faint" }, rows.length ? `rows ${count(start + 1)} to ${count(start + rows.length)}` : "no rows"),
+      turn("First", previous && FIRST),
+      turn("Previous", previous),
+      turn("Next", next),
+      turn("Last", next && { edge: `SELECT count(*) FROM ${quoted(table)}`, isBackward: true }),
+      mayHaveMoved ? html("span", { class: "bad" }, "It has no key, and the database has changed since the last page, so rows may have moved between pages.") : "",
     );
   } catch (error) {
     if (isWanted()) say("pages", "bad", error.message);
@@ -86,9 +116,9 @@ async function browse(database, table, from, length = PAGE) {
 /** Gives a button for each table, or words that say why there is none. */
 export async function tableButtons(database) {
   try {
-    const tables = firstColumn(await read(database, { sql: NAMES }));
+    const tables = values((await read(database, { sql: NAMES })).found[0]).flat();
     if (!tables.length) return [html("span", { class: "faint" }, "It has no tables.")];
-    return tables.map((table) => button(table, () => browse(database, table, 0)));
+    return tables.map((table) => button(table, () => browse(database, table, FIRST)));
   } catch (error) {
     return [html("span", { class: "bad" }, error.message)];
   }

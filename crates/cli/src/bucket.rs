@@ -10,16 +10,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_format::{Damage, keys};
+use roost_format::{Damage, DatabaseName, keys};
 use roost_host::probe::{ProbeError, persist};
-use roost_host::{CloudBucket, Handles, Location};
-use roost_node::Inspector;
+use roost_host::verdict;
+use roost_host::{CloudBucket, Handles, Location, store_address};
 use roost_node::world::{
     BoxFuture, Bucket, BucketError, Condition, Listed, Object, Progress, Put, Runtime,
 };
+use roost_node::{Address, Failure, Inspector, StoredState};
+use roost_tools::backup::{Generation, View, is_unrestored_backup};
 use tokio::time::{Instant, sleep};
 
+use crate::backup::explain_reading;
 use crate::error::{Error, Exit, Result};
+use crate::output::Output;
 use crate::unless_interrupted;
 
 /// A command ends when a request has met nothing but failures for this long.
@@ -53,7 +57,17 @@ pub struct Direct {
     #[arg(long, env = "ROOST_ENDPOINT", value_name = "URL", value_parser = endpoint)]
     endpoint: Option<String>,
     #[command(flatten)]
-    pace: Pace,
+    reading: Reading,
+}
+
+/// How to read a bucket that may be a backup.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Reading {
+    /// If the bucket is a backup, read this generation of it [default: the latest]
+    #[arg(long, value_name = "N", requires = "bucket")]
+    pub(crate) generation: Option<u64>,
+    #[command(flatten)]
+    pub(crate) pace: Pace,
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -63,13 +77,44 @@ pub struct Pace {
     pub(crate) requests_per_s: u32,
 }
 
+impl Pace {
+    pub(crate) fn inspector(self, bucket: Arc<dyn Bucket>) -> Inspector {
+        Inspector::new(Arc::new(Handles::shared()), bucket, self.requests_per_s.into())
+    }
+}
+
+const UNSETTLED: &str = "The database has an owner, so a write that got a 504 may still land. To settle it, ask a node.";
+
+/// Adds that to the `result` of a command that has read the database from the bucket.
+pub(crate) fn say_unsettled(result: &mut serde_json::Value, output: Output) {
+    result["settled"] = false.into();
+    output.note(UNSETTLED);
+}
+
+/// For a name that stands for no database in this `state`, which is `None` if it has never been used.
+pub(crate) fn no_database(name: &DatabaseName, state: Option<StoredState>) -> Error {
+    let error = Error::from(Failure::no_database(name));
+    match state.is_none_or(|it| it.is_settled()) {
+        true => error,
+        false => Error {
+            message: format!("{}. {UNSETTLED}", error.message.trim_end_matches('.')),
+            ..error
+        },
+    }
+}
+
 impl Direct {
-    pub fn chosen(self) -> Option<(Place, Pace)> {
-        Some((Place { bucket: self.bucket?, endpoint: self.endpoint }, self.pace))
+    pub fn chosen(self) -> Option<(Place, Reading)> {
+        Some((Place { bucket: self.bucket?, endpoint: self.endpoint }, self.reading))
     }
 }
 
 impl Place {
+    pub fn address(&self) -> Address {
+        let store = store_address(&self.bucket, self.endpoint.as_deref());
+        Address { location: self.bucket.to_string(), store }
+    }
+
     pub(crate) fn open(&self, may_write: bool) -> Result<Arc<Watched>> {
         Ok(Watched::new(self.connect()?, self.bucket.clone(), may_write))
     }
@@ -91,24 +136,67 @@ impl Place {
         self.refuse_unsafe_default(store)
     }
 
-    /// The same, with no read.
+    /// Fails unless `store` keeps conditional writes atomic. The first run on this prefix tests that.
+    pub(crate) async fn require_verdict(&self, store: &CloudBucket) -> Result<()> {
+        let bucket = Watched::new(store.clone(), self.bucket.clone(), true);
+        let check = async {
+            let found = verdict::read(&*bucket).await?;
+            if found.is_none() {
+                // A backup will refuse a stranger's prefix, and must leave nothing there.
+                let keys = persist(|| bucket.list_page(Runtime::Requests, "", None, 1)).await?;
+                let fleet = persist(|| bucket.get(Runtime::Requests, keys::FLEET, None)).await?;
+                if fleet.is_none() && keys.iter().any(|key| !key.starts_with("probes/")) {
+                    return Ok(());
+                }
+            }
+            verdict::require_pass(&*bucket, found).await
+        };
+        let explain = |why| match why {
+            ProbeError::Unusable(_) => unusable(&self.bucket, &why.to_string()),
+            _ => Error::new(Exit::UnfitBucket, format!("cannot use {}: {why}", self.bucket)),
+        };
+        bucket.unless_failing(async { Box::pin(check).await.map_err(explain) }).await
+    }
+
+    /// Fails if any reply from `store` so far shows that it loses data with its defaults.
     pub(crate) fn refuse_unsafe_default(&self, store: &CloudBucket) -> Result<()> {
         store.unsafe_default().map(ProbeError::UnsafeByDefault).map_or(Ok(()), |why| {
             Err(Error::new(Exit::UnfitBucket, format!("cannot use {}: {why}", self.bucket)))
         })
     }
 
-    pub(crate) async fn inspect<T>(
+    /// Gives `work` an inspector of the fleet here, or of one generation if this is a backup.
+    pub(crate) async fn read<T>(
         &self,
-        pace: Pace,
+        Reading { generation, pace }: Reading,
         work: impl AsyncFnOnce(&Inspector) -> Result<T>,
     ) -> Result<T> {
         let bucket = self.open(false)?;
-        let inspector =
-            Inspector::new(Arc::new(Handles::shared()), bucket.clone(), pace.requests_per_s.into());
-        let checked = async {
-            let Err(damaged) = inspector.check_fleet_record().await else {
+        let mut inspector = pace.inspector(bucket.clone());
+        let read = async {
+            if generation.is_none() && !is_unrestored_backup(&inspector).await {
                 return work(&inspector).await;
+            }
+            let opened = Generation::open(&inspector, generation).await;
+            let view = View::new(opened.map_err(|why| explain_reading(why, self))?, bucket.clone());
+            inspector = pace.inspector(Arc::new(view.clone()));
+            tokio::select! {
+                result = work(&inspector) => result,
+                why = view.until_stopped() => Err(explain_reading(why, self)),
+            }
+        };
+        let ended = bucket.unless_failing(Box::pin(read)).await;
+        ended.map_err(|error| Error { message: inspector.respell(&error.message), ..error })
+    }
+
+    pub(crate) async fn inspect<T>(
+        &self,
+        reading: Reading,
+        work: impl AsyncFnOnce(&Inspector) -> Result<T>,
+    ) -> Result<T> {
+        let checked = async |inspector: &Inspector| {
+            let Err(damaged) = inspector.check_fleet_record().await else {
+                return work(inspector).await;
             };
             if damaged.damage == Damage::TwoLayouts {
                 return Err(damaged.into());
@@ -117,10 +205,9 @@ impl Place {
             // unfinished backup, and whatever removed it may have removed records too.
             let doubt =
                 |it: Error| if it.exit == Exit::NoSuchDatabase { damaged.into() } else { it };
-            work(&inspector).await.map_err(doubt)
+            work(inspector).await.map_err(doubt)
         };
-        let ended = bucket.unless_failing(checked).await;
-        ended.map_err(|error| Error { message: inspector.respell(&error.message), ..error })
+        self.read(reading, checked).await
     }
 
     /// Fails unless the records here can tell which databases exist. Other damage to `fleet` does not
@@ -304,7 +391,7 @@ impl Bucket for Watched {
         });
         self.watch(("write", key), put.boxed(), |put| match put {
             Put::TryAgain(error) | Put::Unknown(error) => Some(error),
-            Put::Won(_) | Put::Lost => None,
+            Put::Won(..) | Put::Lost => None,
         })
     }
 
@@ -334,6 +421,10 @@ impl Bucket for Watched {
 
     fn counts_listings_as_reads(&self) -> bool {
         self.inner.counts_listings_as_reads()
+    }
+
+    fn lists_in_order(&self) -> bool {
+        self.inner.lists_in_order()
     }
 
     fn may_drop_final_dots(&self) -> bool {

@@ -6,7 +6,7 @@ use indicatif::HumanBytes;
 use roost_format::{DatabaseName, Format};
 use roost_host::{Handles, Location};
 use roost_node::Damaged;
-use roost_node::conversion::{Conversion, Event, Stopped, Totals};
+use roost_tools::conversion::{Conversion, Event, Stopped, Totals};
 use serde_json::json;
 
 use crate::bucket::{Pace, Place};
@@ -56,7 +56,7 @@ pub async fn run(old: &Place, to: Location, args: &Args, output: Output) -> Resu
         _ => error,
     })?;
     let result =
-        json!({"format_version": Format::V3 as u8, "to": new.bucket.to_string(), "totals": totals});
+        json!({"format_version": Format::V4 as u8, "to": new.bucket.to_string(), "totals": totals});
     output.show(&result, || summary(totals, &old.bucket, &new.bucket))
 }
 

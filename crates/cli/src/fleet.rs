@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use humantime::{format_duration, parse_duration};
-use roost_format::{SettingsRecord, Timestamp};
+use roost_format::{Incarnation, SettingsRecord, Timestamp};
 use roost_host::Handles;
-use roost_node::{NewSecret, Operator};
+use roost_node::{Adoption, NewSecret, Operator};
 use serde_json::json;
 
 use crate::bucket::Place;
@@ -29,6 +29,19 @@ pub enum Command {
     Set(crate::Args<Set>),
     /// Give a stopped fleet a new secret. Only batons are lost
     ReplaceSecret(crate::Args<Place>),
+    /// Make another tool's copy of a fleet a fleet of its own, so that nodes start on it
+    Adopt(crate::Args<Adopt>),
+}
+
+#[derive(clap::Args)]
+pub struct Adopt {
+    #[command(flatten)]
+    place: Place,
+    // Gains clients that need no new tokens; there is no figure to measure. Off because a token that the original
+    // revoked after the copy would work again. Turn it on if the original has not run since. See journal/incarnations.md.
+    /// Go on accepting earlier tokens. Give it only if the original has revoked none since the copy
+    #[arg(long)]
+    keep_tokens: bool,
 }
 
 #[derive(clap::Args)]
@@ -100,6 +113,7 @@ impl Command {
             Self::Show(args) => args.run(show),
             Self::Set(args) => args.run(set),
             Self::ReplaceSecret(args) => args.run(replace_secret),
+            Self::Adopt(args) => args.run(adopt),
         }
     }
 }
@@ -115,10 +129,8 @@ async fn show(place: Place, output: Output) -> Result<()> {
         if !operator.has_fleet().await? {
             return Err(place.no_fleet());
         }
-        let none = "this fleet has no settings stored: a node of this build stores them as it starts, \
-                    and so does `roost fleet set`";
-        let settings = operator.settings().await?.ok_or_else(|| Error::failed(none))?;
-        Ok((settings, operator.is_retention_known(&settings).await))
+        let none = "this fleet has no settings stored: give all three to `roost fleet set`";
+        operator.settings().await?.ok_or_else(|| Error::failed(none))
     };
     print(operate(&place, read).await?, output)
 }
@@ -131,8 +143,7 @@ async fn set(Set { place, changes }: Set, output: Output) -> Result<()> {
         }
         let edit = |it: &mut _| changes.apply(it, tokens_from_s);
         let changed = operator.change_settings(changes.is_whole(), edit).await?;
-        let settings = changed.ok_or_else(|| place.no_fleet())?;
-        Ok((settings, operator.is_retention_known(&settings).await))
+        changed.ok_or_else(|| place.no_fleet())
     };
     print(operate(&place, change).await?, output)
 }
@@ -143,15 +154,37 @@ async fn replace_secret(place: Place, output: Output) -> Result<()> {
             output.show(&json!({"replaced": true}), || "The fleet has a new secret.".to_owned())
         }
         NewSecret::NoFleet => Err(place.no_fleet()),
-        NewSecret::HeldUpBy(nodes) => Err(Error::failed(format!(
-            "nothing was changed, since these nodes are running: {}. Stop every node first",
-            nodes.join(", ")
-        ))),
+        NewSecret::HeldUpBy(nodes) => Err(held_up_by(&nodes)),
     }
 }
 
-fn print((settings, is_retention_known): (SettingsRecord, bool), output: Output) -> Result<()> {
-    let retain = is_retention_known.then_some(settings.retain);
+async fn adopt(Adopt { place, keep_tokens }: Adopt, output: Output) -> Result<()> {
+    let adopt = async |it: Operator| Ok(it.adopt(&place.address(), keep_tokens).await?);
+    match operate(&place, adopt).await? {
+        Adoption::Done(Incarnation { first_txid, .. }) => {
+            let tokens = if keep_tokens {
+                ""
+            } else {
+                " It will refuse the tokens from before its first node starts."
+            };
+            let text = format!(
+                "This is now a fleet of its own, whose txids go on from {first_txid}.{tokens}"
+            );
+            output.show(&json!({"adopted": true, "first_txid": first_txid}), || text)
+        }
+        Adoption::NoFleet => Err(place.no_fleet()),
+        Adoption::HeldUpBy(nodes) => Err(held_up_by(&nodes)),
+    }
+}
+
+fn held_up_by(nodes: &[String]) -> Error {
+    Error::failed(format!(
+        "nothing was changed, since these nodes are running: {}. Stop every node first",
+        nodes.join(", ")
+    ))
+}
+
+fn print(settings: SettingsRecord, output: Output) -> Result<()> {
     let tokens = if settings.requires_tokens { "required" } else { "optional" };
     let refused_before = match settings.tokens_from_s {
         0 => None,
@@ -159,7 +192,7 @@ fn print((settings, is_retention_known): (SettingsRecord, bool), output: Output)
         seconds => Some(Timestamp::from(Duration::from_secs(seconds)).to_string()),
     };
     let json = json!({
-        "retain_s": retain.map(|it| it.as_secs()),
+        "retain_s": settings.retain.as_secs(),
         "tokens": tokens,
         "max_token_life_s": settings.max_token_life.map(|life| life.as_secs()),
         "refuses_tokens_before": refused_before,
@@ -170,9 +203,7 @@ fn print((settings, is_retention_known): (SettingsRecord, bool), output: Output)
             refused_before.map(|time| format!("\nTokens made before {time} are refused."));
         format!(
             "retain          {}\ntokens          {tokens}\nmax token life  {}{}",
-            retain.map_or("not known until a node of this build starts".into(), |it| {
-                format_duration(it).to_string()
-            }),
+            format_duration(settings.retain),
             life.as_deref().unwrap_or("none"),
             earlier.unwrap_or_default(),
         )

@@ -73,6 +73,7 @@ fn record(it: &Outline) -> String {
             )
         }),
         Some(("owner", owner)),
+        (!it.settled).then(|| ("settled", "no: a write that got a 504 may still land".to_owned())),
         Some(("epoch", format!("{} (revision {})", it.epoch, it.revision))),
         Some(("transaction", format!("{}{in_log}", it.txid))),
         (it.replaced.0 > 0).then(|| {

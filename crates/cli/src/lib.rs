@@ -69,8 +69,8 @@ pub enum Command {
     Doctor(Args<doctor::Args>),
     /// Check the data in a bucket, with or without a fleet running
     Verify(Args<verify::Args>),
-    /// Copy a running fleet's databases to another bucket, or what has changed since
-    Backup(Args<backup::Args>),
+    /// Add a generation of a running fleet to its backup, list the generations, or restore one
+    Backup(backup::Command),
     /// Raise a fleet's format version, or convert a fleet of format 1
     Upgrade(Args<upgrade::Args>),
 }
@@ -104,7 +104,7 @@ impl Command {
             Self::Fleet(command) => command.run(),
             Self::Doctor(args) => args.run(doctor::run),
             Self::Verify(args) => args.run(verify::run),
-            Self::Backup(args) => args.run(backup::run),
+            Self::Backup(command) => command.run(),
             Self::Upgrade(args) => args.run(upgrade::run),
         }
     }

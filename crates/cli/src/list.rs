@@ -64,7 +64,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     if let Some((place, pace)) = args.direct.chosen() {
         let list = async |inspector: &Inspector| {
             place.require_fleet(inspector).await?;
-            let page = async |query: &ListingQuery| Ok(inspector.list(query).await);
+            let page = async |query: &ListingQuery| Ok(inspector.list(query).await?);
             print(query, page, output).await
         };
         return place.inspect(pace, list).await;
@@ -134,9 +134,11 @@ pub fn pages(
         let listing = page(&query).await?;
         let Listing { databases, in_doubt, next, .. } = &listing;
         for name in in_doubt {
-            output.note(format_args!(
-                "A creation or deletion of {name} may still land. To settle it, list without --bucket."
-            ));
+            output.report(&json!({"name": name, "settled": false}), || {
+                format!(
+                    "A creation or deletion of {name} may still land. To settle it, list without --bucket."
+                )
+            });
         }
         let left = if next.is_some() { left.saturating_sub(databases.len()) } else { 0 };
         (query.after, query.limit) = (next.clone(), ListingQuery::MAX_LIMIT);

@@ -38,6 +38,7 @@ pub fn binds_its_key(error: &Error) -> bool {
         Failure::REPLY_DELETED,
         Failure::TOO_LARGE_FOR_NODE,
         "BAD_FILE",
+        "BAD_TIMER",
         "OUT_OF_MEMORY",
         "RESPONSE_TOO_LARGE",
         "SCHEMA_TOO_LARGE",

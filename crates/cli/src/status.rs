@@ -37,6 +37,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         assignments,
         takeovers,
         quarantine::crashes,
+        failing_timers,
     ];
     output.show(&fleet, || parts.map(|part| part(&fleet)).join("\n\n"))
 }
@@ -58,7 +59,7 @@ fn summary(fleet: &Value) -> String {
 fn headroom(fleet: &Value) -> String {
     let (headroom, loss) = (&fleet["headroom"], &fleet["headroom"]["zone_loss"]);
     if headroom.is_null() {
-        return "Room for failures is unknown: a node is silent, or of an earlier build.".into();
+        return "Room for failures is unknown: a node is silent.".into();
     }
     let nodes = count(loss["nodes"].as_u64().unwrap_or(0) as usize, "node");
     let loss = match loss["zone"].as_str() {
@@ -165,6 +166,26 @@ fn takeovers(fleet: &Value) -> String {
             &["taken over", "ago", "sealed by", "took ms", "why"],
             all.iter().take(TAKEOVERS_SHOWN).map(row),
         ),
+    }
+}
+
+fn failing_timers(fleet: &Value) -> String {
+    let failing = &fleet["failing_timers"];
+    let row = |it: &Value| {
+        let kind = if it["lease"] == true { "lease" } else { "timer" };
+        let names = [word(&it["db"]), kind, word(&it["name"])].map(text);
+        names
+            .into_iter()
+            .chain(["attempt", "count"].map(|field| number(figure(&it[field]))))
+            .collect()
+    };
+    match failing["count"].as_u64().unwrap_or(0) as usize {
+        0 => "No timer is failing.".into(),
+        all => {
+            let titles = ["database", "kind", "name", "attempts", "failing there"];
+            let worst = table(&titles, items(&failing["worst"]).iter().map(row));
+            format!("Workers keep failing to finish {}:\n{worst}", count(all, "timer"))
+        }
     }
 }
 

@@ -16,6 +16,8 @@ const EXAMPLES: &str =
     "Run it when no process of an earlier build is left, not even one that is frozen or cut off.
 It cannot be undone: no earlier build starts on the bucket afterwards.
 
+A fleet of format 2 or 3 must be stopped first, and this build does not start on it until then.
+
 A fleet of format 1 is not upgraded in place. Stop all of its nodes, convert it with --to, and start
 this build on the new prefix. If the conversion is interrupted, run it again.
 
@@ -31,7 +33,7 @@ pub struct Args {
     #[command(flatten)]
     conversion: conversion::Args,
     // The same switch as that of `roost serve`, which says when to set it. See journal/format-4.md.
-    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "5", hide = true)]
     test_format: Format,
 }
 
@@ -45,8 +47,9 @@ pub async fn run(Args { place, conversion, test_format }: Args, output: Output) 
         }),
         Upgrade::NoFleet => Err(place.no_fleet()),
         Upgrade::HeldUpBy(nodes) => Err(Error::failed(format!(
-            "nothing was changed, since these nodes are of an earlier build: {}. Upgrade them first. \
-             One that has died counts until a running node has taken over from it",
+            "nothing was changed, since these nodes are of an earlier build: {}. Replace them \
+             first, or stop them if the fleet's format is before 4. In format 4, one that has died \
+             counts until a running node has taken over from it",
             nodes.join(", ")
         ))),
     }
@@ -136,7 +139,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_upgrade_that_may_have_applied_is_not_called_unexecuted() {
-        assert_eq!(exit_after(|| ready(Put::Won(version())).boxed()).await, Exit::OutcomeUnknown);
+        assert_eq!(
+            exit_after(|| ready(Put::Won(version(), None)).boxed()).await,
+            Exit::OutcomeUnknown
+        );
         assert_eq!(exit_after(|| pending().boxed()).await, Exit::OutcomeUnknown);
         let refused = || ready(Put::TryAgain(BucketError::Throttled)).boxed();
         assert_eq!(exit_after(refused).await, Exit::Unavailable);

@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, ProgressBar};
+use roost_format::keys::Shard;
 use roost_format::{DatabaseName, keys};
-use roost_node::{Damaged, Failure, Inspector, Names, StoredState, TermVerdict, Verdict};
+use roost_node::{Damaged, Inspector, Names, StoredState, TermVerdict, Verdict};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::bucket::{Pace, Place};
+use crate::bucket::{Place, Reading};
 use crate::error::{Error, Exit, Result};
 use crate::files::export::Draft;
 use crate::output::{Output, count, one_line};
@@ -38,7 +39,7 @@ pub struct Args {
     db: Option<DatabaseName>,
     #[command(flatten)]
     place: Place,
-    // Saves building each database's file, and by docs/commands.md half of the reading. Off because
+    // Saves building each database's file, and by docs/bucket.md half of the reading. Off because
     // it leaves out SQLite's `integrity_check`. Turn it on for frequent checks, or where no disk
     // can hold the largest database. No journal entry covers it, and none records a measurement of
     // the gain.
@@ -56,7 +57,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0)]
     lost_wakes: u64,
     #[command(flatten)]
-    pace: Pace,
+    reading: Reading,
 }
 
 #[derive(Clone, Serialize)]
@@ -108,7 +109,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         contradicted,
     };
     args.place
-        .inspect(args.pace, async |inspector: &Inspector| {
+        .inspect(args.reading, async |inspector: &Inspector| {
             check(&args, inspector, &mut report).await
         })
         .await?;
@@ -129,7 +130,7 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         let (state, findings) =
             check_database(inspector, name.clone(), verdict, args.quick).await?;
         if findings.is_empty() && !state.as_ref().is_some_and(StoredState::exists) {
-            return Err(Failure::no_database(name).into());
+            return Err(crate::bucket::no_database(name, state));
         }
         return report.add_database(state, &findings);
     }
@@ -146,13 +147,27 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         }
         terms = inspector.terms(Some(last)).await;
     }
+    if let Err(damaged) = inspector.check_index().await {
+        report.add(&Finding::of(damaged, None))?;
+    }
+    let mut unlisted = BTreeSet::new();
+    let parts = stream::iter(Shard::all()).map(|part| inspector.check_catalogue(part));
+    for checked in parts.buffered(args.jobs.into()).collect::<Vec<_>>().await {
+        match checked {
+            Ok(names) => unlisted.extend(names),
+            Err(damaged) => report.add(&Finding::of(damaged, None))?,
+        }
+    }
     let pages = stream::unfold(Some(None), async |after: Option<Option<DatabaseName>>| {
         let Names { names, is_last } = inspector.names(after?.as_ref()).await;
         let next = (!is_last).then(|| names.last().cloned());
         Some((stream::iter(names), next))
     });
     let contradicted = std::mem::take(&mut report.contradicted);
-    let names = pages.flatten().filter(|name| std::future::ready(!contradicted.contains(name)));
+    let listed = pages.flatten().filter(|name| std::future::ready(!unlisted.contains(name)));
+    let names = listed
+        .chain(stream::iter(unlisted.clone()))
+        .filter(|name| std::future::ready(!contradicted.contains(name)));
     let checks = names.map(async |name| {
         let verdict = inspector.check_database(&name).await;
         let wakes = verdict.state.as_ref().map_or(0, |state| state.record.wakes);

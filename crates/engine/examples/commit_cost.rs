@@ -15,10 +15,9 @@ use futures::future::{BoxFuture, FutureExt, pending, ready};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use roost_engine::{Caller, Database, Engine, Environment, Limits, PageReader, PageSource};
-use roost_format::{Changes, ChangesBuilder, Epoch, PAGE_BYTES, Page, PageNo, TxId};
+use roost_format::{Account, Changes, ChangesBuilder, Epoch, PAGE_BYTES, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
-use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Holder, Ledger};
+use roost_memory::{Holder, Ledger};
 use serde_json::{Value, json};
 
 #[global_allocator]

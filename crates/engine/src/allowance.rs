@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use roost_protocol::scheduler::Account;
+use roost_format::Account;
 use tokio::sync::Semaphore;
 
-use crate::Limits;
+use crate::limits::Limits;
 use crate::registry::Registry;
 
 pub struct Allowances {

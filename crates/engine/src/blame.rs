@@ -9,48 +9,35 @@
 //! The hashes are seeded by the fleet's secret and never shown to a client, so nobody can write SQL
 //! that passes for another's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roost_format::{Activity, Evidence, Fingerprint, SenderSet, SqlPrint};
+use roost_format::{Account, Activity, Evidence, Fingerprint, SenderSet, SqlPrint};
 use roost_hrana::{Sql, StreamRequest};
 use roost_protocol::quarantine::{Hold, Holds};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{BadRequest, ExecuteError, Request, vfs};
+use crate::caller::Caller;
+use crate::common::Hasher;
+use crate::error::{BadRequest, ExecuteError};
+use crate::fiber;
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Hasher {
-    seed: u64,
-}
-
-impl Hasher {
-    pub fn new(seed: u64) -> Self {
-        Self { seed }
-    }
-
-    /// Of `text` after those that gave `before`. A list of one text is known by that text's fingerprint.
-    pub fn chain(self, before: Fingerprint, text: &[u8]) -> Fingerprint {
-        Fingerprint(xxh3_64_with_seed(text, self.seed ^ before.0))
-    }
-
-    fn of(self, text: &str) -> Fingerprint {
-        self.chain(Fingerprint::default(), text.as_bytes())
-    }
-}
+/// A pipeline's requests, and the SQL that its baton has stored.
+type Texts<'a> = (&'a [StreamRequest], &'a BTreeMap<i32, String>);
 
 /// A request, as quarantine sees it.
 pub struct Suspect<'a> {
-    request: &'a Request,
+    caller: Caller,
+    account: &'a Account,
+    texts: Texts<'a>,
     hasher: Hasher,
     /// Of all its texts.
     print: Fingerprint,
 }
 
 impl<'a> Suspect<'a> {
-    pub fn new(request: &'a Request, hasher: Hasher) -> Self {
+    pub fn new(caller: Caller, account: &'a Account, texts: Texts<'a>, hasher: Hasher) -> Self {
         let mut print = Fingerprint::default();
-        for_each_text(request, |text| print = hasher.chain(print, text.as_bytes()));
-        Self { request, hasher, print }
+        for_each_text(texts, |text| print = hasher.chain(print, text.as_bytes()));
+        Self { caller, account, texts, hasher, print }
     }
 
     /// For the time before it has a connection, and so a history.
@@ -60,18 +47,21 @@ impl<'a> Suspect<'a> {
 
     /// The database's name stands in for the history, so that no other database's is matched.
     fn without_history(&self, text: Fingerprint) -> SqlPrint {
-        SqlPrint { text, history: self.hasher.chain(text, self.request.name.as_str().as_bytes()) }
+        SqlPrint {
+            text,
+            history: self.hasher.chain(text, self.account.database.as_str().as_bytes()),
+        }
     }
 
     fn evidence_of(&self, activity: Activity) -> Evidence {
-        self.request.caller.evidence(self.request.holder.account(), activity)
+        self.caller.evidence(self.account, activity)
     }
 
     /// Refuses the whole request, before any of it runs, if any of it is held.
     pub fn check(&self, holds: &Holds) -> Result<(), Hold> {
         let mut intended = self.evidence();
         let mut verdict = holds.check(&intended);
-        for_each_text(self.request, |text| {
+        for_each_text(self.texts, |text| {
             intended.activity = Activity::Statement(self.without_history(self.hasher.of(text)));
             verdict = verdict.and_then(|()| holds.check(&intended));
         });
@@ -81,12 +71,12 @@ impl<'a> Suspect<'a> {
 
 /// Every text that the request could run. One that it stores is taken as run, and one that its baton
 /// has stored is visited once.
-fn for_each_text(request: &Request, mut visit: impl FnMut(&str)) {
+fn for_each_text((requests, stored): Texts<'_>, mut visit: impl FnMut(&str)) {
     let mut visited = BTreeSet::new();
-    for part in request.requests.iter() {
+    for part in requests {
         let mut visit_sql = |sql: &Sql| match sql {
             Sql::Text(text) => visit(text),
-            Sql::Stored(id) => match request.baton.stored_sql.get(id) {
+            Sql::Stored(id) => match stored.get(id) {
                 Some(text) if visited.insert(*id) => visit(text),
                 _ => {}
             },
@@ -103,16 +93,6 @@ fn for_each_text(request: &Request, mut visit: impl FnMut(&str)) {
             | StreamRequest::Close => {}
         }
     }
-}
-
-/// What a statement's crash could depend on besides its text, as SQLite's authorizer tells it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Reach {
-    Nothing,
-    /// This is assumed until the statement has been compiled.
-    #[default]
-    Tables,
-    ViewOrTrigger,
 }
 
 /// What a connection has been used for.
@@ -175,7 +155,7 @@ impl Trail {
     }
 
     pub fn blame_request(&self) {
-        vfs::note_activity(Activity::Request(self.culprit()));
+        fiber::note_activity(Activity::Request(self.culprit()));
     }
 
     fn culprit(&self) -> SqlPrint {

@@ -1,9 +1,9 @@
 //! Whose request this is.
 
 use std::fmt;
+use std::num::NonZeroU32;
 
-use roost_format::{Activity, Evidence, KeyScope, Sender, Tenant};
-use roost_protocol::scheduler::Account;
+use roost_format::{Account, Activity, Evidence, KeyScope, Sender, Tenant};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,20 @@ pub struct Caller {
     pub has_tenant: bool,
     /// `None` for the fleet's own requests, which nothing can take back.
     pub admitted: Option<Admitted>,
+    /// It travels at the end of a call, where a build of format 4 ignores it.
+    #[serde(skip)]
+    pub particulars: Particulars,
+}
+
+/// What only a node that knows format 5 says of a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Particulars {
+    /// Whether its token is for a prefix.
+    pub has_prefix: Option<bool>,
+    /// A hash that names the client's connection.
+    pub connection: Option<NonZeroU32>,
+    /// Its `Roost-Not-After`, in seconds since 1970.
+    pub not_after_s: Option<NonZeroU32>,
 }
 
 /// What a node relied on when it let a client's request in. It is checked again before the request
@@ -76,6 +90,7 @@ impl Caller {
         sender: Sender::LOCALHOST,
         has_tenant: false,
         admitted: None,
+        particulars: Particulars { has_prefix: None, connection: None, not_after_s: None },
     };
 
     pub fn evidence(self, account: &Account, activity: Activity) -> Evidence {
@@ -98,10 +113,14 @@ impl Caller {
     }
 
     /// An admin token that names no tenant has the database pay, just as a token for that one database
-    /// does. So the [seed](Self::seed) cannot tell those two apart, and this does.
+    /// does, or for its name as a prefix. So the [seed](Self::seed) cannot tell those apart, and this does.
     pub fn key_scope(self) -> Option<KeyScope> {
         let has_token = self.admitted.is_some_and(|admitted| admitted.signer.is_some());
-        let scope = if self.has_tenant { KeyScope::Named } else { KeyScope::Admin };
+        let scope = if self.has_tenant {
+            KeyScope::named(self.particulars.has_prefix)
+        } else {
+            KeyScope::Admin
+        };
         (has_token && self.subject == Subject::NOBODY).then_some(scope)
     }
 

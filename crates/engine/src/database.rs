@@ -1,58 +1,42 @@
-//! One database's database, for the length of one epoch.
+//! One database, for the length of one epoch.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_format::{Changes, DatabaseName, Epoch, TxId};
-use roost_protocol::scheduler::memory::{Cause, Reclaimable, Use};
-use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
+use roost_memory::tuning::SQL_PIECE_BYTES;
+use roost_memory::{Cause, Reclaimable, Use};
+use roost_protocol::leases::LeaseTable;
+use roost_protocol::timers::Schedule;
 use tokio::sync::Semaphore;
 
-use crate::engine::Common;
-use crate::pages::{History, Past, Turn, TurnQueue};
-use crate::pool::Pool;
-use crate::stream::{self, RequestId, StreamId, Streams, Ticket};
-use crate::{Closed, Cut, ExecuteError, Executed, Limits, Offload, PageSource, Request, vfs};
+use crate::common::Common;
+use crate::error::{Closed, ExecuteError};
+use crate::fiber;
+use crate::limits::Limits;
+use crate::outside::{Offload, PageSource};
+use crate::pages::{Cut, Habits, History, Past, Turn, TurnQueue};
+use crate::request::baton::StreamId;
+use crate::request::{Request, RequestId};
+use crate::state::{Kept, Shared, State};
+use crate::stream::{self, Executed, Ticket};
 
 /// Dropping it closes it.
 pub struct Database(pub(crate) Arc<Shared>);
 
 /// A reply that has not left the node. Its stream's idle time begins when this is dropped.
-pub struct Withheld<'a>(&'a Shared, RequestId);
+pub struct Withheld {
+    shared: Arc<Shared>,
+    request: RequestId,
+    arrived: Duration,
+}
 
-impl Drop for Withheld<'_> {
+impl Drop for Withheld {
     fn drop(&mut self) {
-        let now = self.0.engine.env.now();
-        if let Some(latest) = self.0.state.lock().streams.latest(self.1) {
-            (latest.withheld, latest.ended) = (latest.withheld.saturating_sub(1), now);
-        }
+        let now = self.shared.engine.env.now();
+        self.shared.state.lock().kept.streams.note_sent(self.request, self.arrived, now);
     }
-}
-
-/// What a database's requests and connections share.
-pub(crate) struct Shared {
-    pub engine: Arc<Common>,
-    pub name: DatabaseName,
-    pub epoch: Epoch,
-    /// The latest transaction that replaced all its contents.
-    pub replaced: TxId,
-    /// The writer's turn, and who waits for it.
-    pub turn: Arc<TurnQueue>,
-    /// A permit for each writer that may keep its stack while it waits for a client.
-    pub seats: Semaphore,
-    /// Never held while SQL runs or anything is awaited.
-    pub state: Mutex<State>,
-}
-
-pub(crate) struct State {
-    pub history: History,
-    pub past: Past,
-    pub streams: Streams,
-    pub pool: Pool,
-    /// How long the holders of the writer's turn have waited for pages, in all.
-    pub page_waits: Duration,
-    pub closed: bool,
 }
 
 impl Database {
@@ -66,10 +50,10 @@ impl Database {
         let state = State {
             history,
             past: Past::default(),
-            streams: Streams::default(),
-            pool: Pool::default(),
+            habits: Habits::default(),
             page_waits: Duration::ZERO,
             closed: false,
+            kept: Kept::default(),
         };
         let turn = Arc::new(TurnQueue::new(engine.env.clone()));
         let seats = Semaphore::new(engine.limits.seated_writers);
@@ -81,6 +65,7 @@ impl Database {
             turn,
             seats,
             state: Mutex::new(state),
+            schedule: OnceLock::new(),
         }))
     }
 
@@ -115,19 +100,24 @@ impl Database {
     ) -> Result<Executed, ExecuteError> {
         let (deadline, mut place, mut turn) =
             (self.0.engine.env.now() + patience, Some(place), None);
+        let waiter = request.id(key).waiter(request);
+        if request.needs_turn_first() {
+            turn = Turn::try_take(&*self.0, waiter);
+        }
         loop {
-            if let Some(executed) = self.run(request, key, offload, turn).await? {
+            if (turn.is_some() || !request.needs_turn_first())
+                && let Some(executed) = self.run(request, key, offload, turn).await?
+            {
                 return Ok(executed);
             }
             drop(place.take());
-            let waiter = RequestId { key, body_hash: request.body_hash }.waiter(request);
-            turn = Some(Box::pin(Turn::wait_aside(&self.0, waiter, deadline)).await?);
+            turn = Some(Box::pin(Turn::wait_aside(&*self.0, waiter, deadline)).await?);
         }
     }
 
     /// Whether the writer's turn is with a request that is running, and not with an interactive transaction.
     pub fn has_running_writer(&self) -> bool {
-        self.0.turn.is_held() && !self.0.state.lock().streams.may_have_the_turn()
+        self.0.turn.is_held() && !self.0.state.lock().kept.streams.may_have_the_turn()
     }
 
     /// It may go on waiting if the turn passes to an interactive transaction.
@@ -161,21 +151,22 @@ impl Database {
         let granted = memory
             .resize_or_wait(part.max(SQL_PIECE_BYTES), |time| shared.engine.env.sleep(time))
             .await;
-        let granted = request.refusal.map_or(granted, Err);
         // A step that can be sent again leaves its transaction as it is.
-        if granted.is_err_and(|refusal| !matches!(refusal.cause, Cause::TooLarge { .. })) {
+        if request.refusal.is_none()
+            && granted.is_err_and(|refusal| !matches!(refusal.cause, Cause::TooLarge { .. }))
+        {
             granted?;
         }
         match Ticket::admit(shared, request, key).await? {
             stream::Admitted::Repeat(answer) => Ok(Some(answer.into())),
             stream::Admitted::Run(ticket, held) => {
                 // One that is refused for good is told that it is rolled back, as dropping these does.
-                granted?;
+                request.refusal.clone().map_or(granted.map_err(Into::into), Err)?;
                 let Common { allowances, limits, .. } = &*shared.engine;
                 let allowance = || allowances.of(request.holder.account(), limits);
                 let request = request.clone();
                 let run = move || stream::run(&request, ticket, held, turn);
-                vfs::run(&shared.engine, allowance, offload, memory, run)
+                fiber::run(&shared.engine, allowance, offload, memory, run)
                     .await
                     .or(Err(ExecuteError::Busy))?
             }
@@ -185,28 +176,28 @@ impl Database {
     /// The first reply, if the request is a retry of one whose stream waits for its next step. It
     /// takes no turn of any kind, since all other requests may be waiting for that stream.
     pub fn answer_again(&self, request: &Request, key: u128) -> Option<Executed> {
-        let (id, now) = (RequestId { key, body_hash: request.body_hash }, self.0.engine.env.now());
-        self.0.state.lock().streams.answer_again(id, now).map(Executed::from)
+        let (id, now) = (request.id(key), self.0.engine.env.now());
+        self.0.state.lock().kept.streams.answer_again(id, now).map(Executed::from)
     }
 
     /// For a request that has its reply. `None` if its stream holds nothing that idleness could end.
-    pub fn withhold(&self, request: &Request, key: u128) -> Option<Withheld<'_>> {
-        let id = RequestId { key, body_hash: request.body_hash };
-        self.0.state.lock().streams.latest(id)?.withheld += 1;
-        Some(Withheld(&self.0, id))
+    pub fn withhold(&self, request: &Request, key: u128, arrived: Duration) -> Option<Withheld> {
+        let id = request.id(key);
+        self.0.state.lock().kept.streams.latest(id)?.withheld += 1;
+        Some(Withheld { shared: self.0.clone(), request: id, arrived })
     }
 
     /// For a request whose reply nobody will get. A transaction that it left open expires at once.
     pub fn roll_back_unsent(&self, request: &Request, key: u128) {
-        let id = RequestId { key, body_hash: request.body_hash };
+        let id = request.id(key);
         let Common { env, limits, .. } = &*self.0.engine;
         let mut state = self.0.state.lock();
-        let Some(latest) = state.streams.latest(id) else { return };
+        let Some(latest) = state.kept.streams.latest(id) else { return };
         // It cannot be dated back to before the clock began.
         let transaction_idle = limits.transaction_idle.min(latest.ended);
         latest.ended -= transaction_idle;
         let expired =
-            state.streams.expire(env.now(), &Limits { transaction_idle, ..limits.clone() });
+            state.kept.streams.expire(env.now(), &Limits { transaction_idle, ..limits.clone() });
         drop(state);
         drop(expired);
     }
@@ -239,12 +230,12 @@ impl Database {
 
     /// Whether closing the database now would lose an interactive transaction.
     pub fn has_open_transactions(&self) -> bool {
-        self.0.state.lock().streams.has_open_transactions()
+        self.0.state.lock().kept.streams.has_open_transactions()
     }
 
     /// The same for a stream's TEMP objects.
     pub fn has_temp_objects(&self) -> bool {
-        self.0.state.lock().streams.has_temp_objects()
+        self.0.state.lock().kept.streams.has_temp_objects()
     }
 
     /// Ends the streams and connections that have been idle too long. Call it about once a second.
@@ -253,12 +244,22 @@ impl Database {
         let now = env.now();
         let mut state = self.0.state.lock();
         state.past.shrink();
-        let connections = state.pool.expire(now, limits);
+        let connections = state.kept.pool.expire(now, limits);
         let head = state.history.head().footprint();
-        let readers = state.streams.evict_old_readers(head, limits);
-        let expired = (state.streams.expire(now, limits), readers, connections);
+        let readers = state.kept.streams.evict_old_readers(head, limits);
+        let expired = (state.kept.streams.expire(now, limits), readers, connections);
         drop(state);
         drop(expired);
+    }
+
+    /// For a database that has just been opened.
+    pub fn set_leases(&self, leases: LeaseTable) {
+        self.0.state.lock().history.set_leases(leases);
+    }
+
+    /// The same. The caller must apply each [`TimerNews`](crate::TimerNews) to it as that is published.
+    pub fn set_schedule(&self, schedule: Arc<Mutex<Schedule>>) {
+        self.0.schedule.get_or_init(|| schedule);
     }
 
     /// Lets its [`Changes`] have moves, which only format 4 can store.
@@ -268,12 +269,12 @@ impl Database {
 
     /// The streams that hold a connection between requests, with what ending each would give back.
     pub fn idle_streams(&self) -> Vec<(StreamId, Reclaimable)> {
-        self.0.state.lock().streams.idle(self.0.engine.env.now())
+        self.0.state.lock().kept.streams.idle(self.0.engine.env.now())
     }
 
     /// Ends a stream for its memory, unless a request has it now. Its transaction is lost.
     pub fn reclaim_stream(&self, id: StreamId) {
-        let ended = self.0.state.lock().streams.reclaim(id);
+        let ended = self.0.state.lock().kept.streams.reclaim(id);
         drop(ended);
     }
 
@@ -300,7 +301,7 @@ impl Database {
         let mut state = self.0.state.lock();
         state.closed = true;
         self.0.turn.close();
-        let freed = (std::mem::take(&mut state.streams), std::mem::take(&mut state.pool));
+        let freed = std::mem::take(&mut state.kept);
         drop(state);
         drop(freed);
     }

@@ -1,8 +1,8 @@
 //! The ways in which a request gets no reply. An SQL error is part of a reply, and is not here.
 
-use roost_protocol::scheduler::memory::OverShare;
+use roost_memory::OverShare;
 
-use crate::SourceError;
+use crate::outside::SourceError;
 
 /// The client is at fault, and the same request will fail again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

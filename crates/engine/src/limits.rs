@@ -1,5 +1,5 @@
 //! Every bound that the engine keeps. What all requests together may hold is for the node's
-//! [ledger](roost_protocol::scheduler::memory) to say.
+//! [ledger](roost_memory) to say.
 
 use std::time::Duration;
 

@@ -11,7 +11,7 @@ use roost_format::{Page, PageNo};
 pub trait Environment: Send + Sync {
     /// A monotonic clock, from any origin.
     fn now(&self) -> Duration;
-    /// Since 1970. It is SQL's `'now'`, and decides nothing.
+    /// Since 1970. It is SQL's `'now'`, and decides only when a timer is due.
     fn wall_clock(&self) -> Duration;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// Lets other tasks have the thread.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::poll;
 use harness::{TestDatabase, execute};
-use roost_protocol::scheduler::memory::Use;
+use roost_memory::Use;
 use serde_json::{Value, json};
 
 const MIB: usize = 1 << 20;

@@ -27,6 +27,8 @@ pub enum Label {
     Segment(TermId, Slot),
     Seal,
     Pack(PackId),
+    /// It has [copies of records](crate::Sheet) in the place of commits. Only in format 5.
+    Sheet(PackId),
 }
 
 impl Stored for Label {
@@ -69,11 +71,21 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// It makes nothing durable, and gives no read lease.
+    pub fn empty(slot: Slot) -> Self {
+        Self { slot, witnessed: Vec::new(), read_lease_ms: 0, records: Vec::new() }
+    }
+
     /// The same segment always gives the same bytes, which a resend depends on.
     pub fn encode(&self, term: TermId) -> Bytes {
         let label = Label::Segment(term, self.slot);
         assemble(label, self.witnessed.clone(), self.read_lease_ms, self.records.iter())
     }
+}
+
+/// Whether this is [`Segment::empty`], which is no sign of its term's life. [`Label::BYTES`] hold all of one.
+pub fn is_empty_segment(bytes: &[u8]) -> bool {
+    matches!(Label::of(bytes), Ok(Label::Segment(term, slot)) if Segment::empty(slot).encode(term) == bytes)
 }
 
 /// Records of one database and epoch that lie side by side, with no transaction missing.
@@ -288,8 +300,15 @@ fn assemble<'a>(
     bundle.into()
 }
 
+/// A seal that does not say which round of the ring it ends, as those of earlier releases do not.
 pub fn seal() -> Bytes {
     encode(Label::Seal, [].iter())
+}
+
+/// The seal for a free slot. It names the next slot, which earlier releases pass over. So a reader that has an older
+/// copy of the term's record cannot take it for the end of the log a round earlier.
+pub fn seal_of_free(slot: Slot) -> Bytes {
+    assemble(Label::Seal, vec![slot.next()], 0, [].iter())
 }
 
 /// The seal for a slot whose cell has been removed. It witnesses its own slot, so whoever meets it
@@ -344,7 +363,7 @@ mod tests {
 
     fn record(name: &str, txid: u64) -> LogRecord {
         let idempotency_record = IdempotencyRecord::new(RequestKey([7; 16]), txid, "ok".into());
-        let commit = Commit { age: Age::default(), idempotency_record, changes: "changes".into() };
+        let commit = Commit::new(Age::default(), idempotency_record, "changes".into());
         LogRecord::new(name.parse().unwrap(), Epoch(3), TxId(txid), &commit)
     }
 

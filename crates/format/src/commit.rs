@@ -29,14 +29,17 @@ use serde::{Deserialize, Serialize};
 use crate::cipher::Cipher;
 use crate::compress::{REPLY_WORDS, compress_quickly, decompress_either, stated_len};
 use crate::{
-    Age, Damage, DatabaseName, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES,
+    Age, Damage, DatabaseName, Entry, Epoch, IdempotencyRecord, MAX_CHANGES_BYTES, MAX_REPLY_BYTES,
     Secret, TAG_BYTES, Timestamp, TxId,
 };
 
 const HEADER_BYTES: usize = 16;
 /// The most that a [`Commit`]'s other fields, its lengths and its stamp take.
 const OVERHEAD_BYTES: usize = 108;
-const MAX_PLAIN_BYTES: usize = MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES;
+/// The most that a commit's entries and its record's annex take.
+pub const MAX_ENTRY_BYTES: usize = 64 << 10;
+const MAX_PLAIN_BYTES: usize =
+    MAX_CHANGES_BYTES + MAX_REPLY_BYTES + OVERHEAD_BYTES + MAX_ENTRY_BYTES;
 /// No compressed commit begins with this.
 const POINTER_MARK: [u8; 4] = [0xff; 4];
 /// Nor with this.
@@ -68,6 +71,9 @@ pub struct Commit {
     pub idempotency_record: IdempotencyRecord,
     /// The bytes of a [`Changes`](crate::Changes).
     pub changes: Bytes,
+    /// Only in format 5, where they follow the stamp.
+    #[serde(skip)]
+    pub entries: Vec<Entry>,
 }
 
 /// What format 4 adds to a commit.
@@ -95,8 +101,12 @@ impl PackedCommit {
         // The fields of a `Commit`. Its changes can be tens of megabytes, so they are not copied.
         let ((age, idempotency_record, changes), rest): ((_, _, &[u8]), _) =
             postcard::take_from_bytes(&plain).or(Err(Damage::Malformed))?;
-        let commit = Commit { age, idempotency_record, changes: plain.slice_ref(changes) };
-        let stamp = postcard::from_bytes(rest).ok();
+        let mut commit = Commit::new(age, idempotency_record, plain.slice_ref(changes));
+        let (stamp, rest) = postcard::take_from_bytes(rest).ok().unzip();
+        if let Some(rest @ [_, ..]) = rest {
+            (commit.entries, commit.idempotency_record.annex) =
+                postcard::from_bytes(rest).or(Err(Damage::Malformed))?;
+        }
         commit.is_within_bounds().then_some((commit, stamp)).ok_or(Damage::Malformed)
     }
 
@@ -134,14 +144,23 @@ impl PackedCommit {
 }
 
 impl Commit {
+    /// One with no entries.
+    pub fn new(age: Age, idempotency_record: IdempotencyRecord, changes: Bytes) -> Self {
+        Self { age, idempotency_record, changes, entries: Vec::new() }
+    }
+
     pub fn pack(&self, stamp: Option<Stamp>) -> PackedCommit {
         assert!(self.is_within_bounds(), "no successor would read so large a commit");
         let expected = self.changes.len() + self.idempotency_record.reply.len() + OVERHEAD_BYTES;
+        let (room, annex) = (Vec::with_capacity(expected), &self.idempotency_record.annex);
         let (plain, words) = match stamp {
-            Some(stamp) => {
-                (postcard::to_io(&(self, stamp), Vec::with_capacity(expected)), REPLY_WORDS)
+            Some(stamp) if self.entries.is_empty() && annex.is_none() => {
+                (postcard::to_io(&(self, stamp), room), REPLY_WORDS)
             }
-            None => (postcard::to_io(self, Vec::with_capacity(expected)), &[][..]),
+            Some(stamp) => {
+                (postcard::to_io(&(self, stamp, &self.entries, annex), room), REPLY_WORDS)
+            }
+            None => (postcard::to_io(self, room), &[][..]),
         };
         PackedCommit(compress_quickly(&plain.expect("writing to memory cannot fail"), words).into())
     }
@@ -186,6 +205,9 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
+    /// The `txid` of a [note](Self::note), which no commit has.
+    pub const NOTE: TxId = TxId(0);
+
     /// A plain one.
     pub fn new(name: DatabaseName, epoch: Epoch, txid: TxId, commit: &Commit) -> Self {
         Self::under(None, name, epoch, txid, &commit.pack(None))
@@ -210,7 +232,7 @@ impl LogRecord {
         })
     }
 
-    fn framed(name: DatabaseName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
+    pub(crate) fn framed(name: DatabaseName, epoch: Epoch, txid: TxId, body: &[u8]) -> Self {
         Self::framing(name, epoch, txid, body.len(), |frame| frame.put_slice(body))
     }
 
@@ -304,6 +326,11 @@ impl LogRecord {
         decompress_either(&self.frame[HEADER_BYTES..], MAX_PLAIN_BYTES)
     }
 
+    /// A *note* is no commit, and no replay takes it. It only has the sweep of its log look at the database.
+    pub fn note(name: DatabaseName, epoch: Epoch) -> Self {
+        Self::framed(name, epoch, Self::NOTE, &[])
+    }
+
     /// A record that takes `stored_bytes`, with nothing but zeros in it. `None` if there is no room for any.
     pub(crate) fn blank(
         name: &DatabaseName,
@@ -331,6 +358,10 @@ impl LogRecord {
         self.frame.len()
     }
 
+    pub(crate) fn body(&self) -> &[u8] {
+        &self.frame[HEADER_BYTES..]
+    }
+
     pub(crate) fn frame(&self) -> &[u8] {
         &self.frame
     }
@@ -353,7 +384,7 @@ mod tests {
         let noise = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes();
         let idempotency_record = IdempotencyRecord::new(RequestKey([7; 16]), txid, "ok".into());
         let changes = (0..bytes / 8).flat_map(noise).collect();
-        let commit = Commit { age: Age::default(), idempotency_record, changes };
+        let commit = Commit::new(Age::default(), idempotency_record, changes);
         LogRecord::new("a".parse().unwrap(), Epoch(3), TxId(txid), &commit)
     }
 

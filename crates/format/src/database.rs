@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::{Format, parse, wrap, wrap_padded};
+use crate::envelope::{Format, parse, wrap_padded};
 use crate::summary::{Quiet, Summary};
+use crate::{Additions, Identity, earlier};
 use crate::{
     Age, DatabaseName, Epoch, IdempotencyBlock, LayerId, LayerRef, NewLayer, PART_BYTES,
     PackedPage, PageNo, Stored,
@@ -17,10 +18,6 @@ use crate::{AtHome, Damage, History, LayerIndex, Life, Secret, TermId, Timestamp
 pub const MAX_INLINE_BYTES: usize = 160 << 10;
 /// What stays in the record then.
 const HOT_BYTES: usize = 64 << 10;
-
-/// Before format 4, a record whose revision is a multiple of this announces that its owner may delete the database.
-/// The next checkpoint or claim withdraws the announcement, since each changes the revision.
-const ANNOUNCING_REVISIONS: u64 = 100_000;
 
 /// The database's state is its layers, then the pages here, then the commits that it has `borrowed`, and
 /// then the later ones that bear `epoch` in the log of `owner`.
@@ -61,9 +58,8 @@ pub struct DatabaseRecord {
     /// Oldest first. Only a claim's record has any, and only as it is stored: a replay takes them in.
     #[serde(skip)]
     pub borrowed: Vec<Borrowed>,
-    /// `None` before format 4. It is given by a swap that begins or ends an epoch, so an epoch has one format.
     #[serde(skip)]
-    pub life: Option<Life>,
+    pub life: Life,
 }
 
 /// Commits that a claim has left in a sealed term's log, because to write them again would have taken too long.
@@ -95,8 +91,42 @@ impl DatabaseRecord {
             pages: Vec::new(),
             idempotency_records: Vec::new(),
             borrowed: Vec::new(),
-            life: None,
+            life: Life::default(),
         }
+    }
+
+    /// The format of the commits of its epoch. Those that it has borrowed may be of an earlier one.
+    pub fn format(&self) -> Format {
+        match &self.life {
+            Life { additions: Some(_), .. } => Format::V5,
+            Life { key: Some(_), .. } => Format::V4,
+            _ => Format::V3,
+        }
+    }
+
+    /// `None` before format 5.
+    pub fn additions(&self) -> Option<&Additions> {
+        self.life.additions.as_ref()
+    }
+
+    pub fn additions_mut(&mut self) -> Option<&mut Additions> {
+        self.life.additions.as_mut()
+    }
+
+    /// `None` before format 5.
+    pub fn identity(&self) -> Option<Identity> {
+        self.additions().map(|additions| additions.identity)
+    }
+
+    /// See [`Folded::due_ms`](crate::Folded::due_ms).
+    pub fn due_ms(&self) -> Option<u64> {
+        self.additions()?.folded.due_ms
+    }
+
+    /// Whether no commit has looked for timers in its pages, so that [`Self::due_ms`] says nothing of those.
+    pub fn has_unread_timers(&self) -> bool {
+        self.page_count > 0
+            && self.additions().is_none_or(|it| it.folded.timers.waiting == crate::Waiting::Unread)
     }
 
     /// The last transaction that it holds or has borrowed. Its owner's log goes on from there.
@@ -104,30 +134,12 @@ impl DatabaseRecord {
         self.borrowed.last().map_or(self.txid, |borrowed| borrowed.last)
     }
 
-    /// Empty before format 4.
     pub fn history(&self) -> &History {
-        const NEVER: Timestamp = Timestamp::UNKNOWN;
-        static EMPTY: History = History {
-            written_at: NEVER,
-            quiet_until: NEVER,
-            written_by: crate::WrittenBy(None),
-            visit_due: NEVER,
-            closed: Vec::new(),
-            open: None,
-            unchanged: None,
-        };
-        self.life.as_ref().map_or(&EMPTY, |life| &life.history)
+        &self.life.history
     }
 
-    pub fn history_mut(&mut self) -> Option<&mut History> {
-        self.life.as_mut().map(|life| &mut life.history)
-    }
-
-    /// Does nothing before format 4.
     pub fn set_history(&mut self, history: History) {
-        if let Some(life) = &mut self.life {
-            life.history = history;
-        }
+        self.life.history = history;
     }
 
     /// Whether its history needs no swap to expire, because it keeps nothing but runs in archives.
@@ -168,7 +180,6 @@ impl DatabaseRecord {
         !self.has_marker && !self.is_void_if_empty && self.page_count == 0
     }
 
-    /// Of a record of format 4.
     pub fn head(&self) -> RecordHead {
         let Self {
             epoch,
@@ -193,7 +204,7 @@ impl DatabaseRecord {
             _age: age,
             is_void_if_empty,
             page_count,
-            announces_deletion: self.life.as_ref().is_some_and(|life| life.announces_deletion),
+            announces_deletion: self.life.announces_deletion,
             quiet: self.history().quiet(),
         }
     }
@@ -201,25 +212,22 @@ impl DatabaseRecord {
     /// Makes this the next version of the record, which tells listings to ask the owner.
     pub fn announce_deletion(&mut self) {
         self.revision += 1;
-        match &mut self.life {
-            Some(life) => life.announces_deletion = true,
-            None => self.revision = self.revision.next_multiple_of(ANNOUNCING_REVISIONS),
-        }
+        self.life.announces_deletion = true;
     }
 
     /// What its commits in logs are encrypted under.
     pub fn life_key(&self) -> Option<&Secret> {
-        self.life.as_ref().map(|life| &life.key)
+        self.life.key.as_ref()
     }
 
     /// Whether the name may have had data that is not erased with any key.
     pub fn has_plain_past(&self) -> bool {
-        self.life.as_ref().is_none_or(|life| life.has_plain_past)
+        self.life.key.is_none() || self.life.has_plain_past
     }
 
     /// The index of one of its layers, if that takes no read.
     pub fn index_of(&self, layer: &LayerRef) -> Option<LayerIndex> {
-        layer.index(self.life.as_ref()?.map_of(layer.id)?).ok()
+        layer.index(self.life.map_of(layer.id)?).ok()
     }
 
     pub fn inline_bytes(&self) -> usize {
@@ -244,7 +252,7 @@ impl DatabaseRecord {
 
     /// For a command that writes a record itself. If that is too large for one object, most of it moves
     /// to a new layer, which must be written first.
-    pub fn spill_if_oversized(&mut self, id: LayerId, secret: Option<Secret>) -> Option<NewLayer> {
+    pub fn spill_if_oversized(&mut self, id: LayerId, secret: Secret) -> Option<NewLayer> {
         let pages = (self.inline_bytes() > PART_BYTES as usize / 2).then(|| self.spill())??;
         let blocks = std::mem::take(&mut self.idempotency_records);
         let layer = NewLayer::new(id, secret, pages, blocks).in_parts_of(PART_BYTES);
@@ -261,39 +269,36 @@ impl Stored for DatabaseRecord {
             if self.owner.is_none() { self.history().proven_quiet() } else { Duration::ZERO };
         // A date is rounded down to the second.
         let latest = crate::Moment { txid: self.txid, at: date + Duration::from_secs(1) - quiet };
-        if let Some(history) = self.history_mut() {
-            history.written_by.0 = Some(latest);
-        }
+        self.life.history.written_by.0 = self.life.key.map(|_| latest);
     }
 
     fn encode(&self) -> Bytes {
         crate::idempotency::assert_whole(&self.idempotency_records);
         let Self { borrowed, life, owner, .. } = self;
         assert!(borrowed.is_empty() || owner.is_some(), "a release holds all of its commits");
-        match life {
-            // The announcement and the quiet come first, to be in the record's head.
-            Some(life) => {
-                let head = self.head();
-                let padding = |length| Summary::padding(head.summary(), length);
-                let body = &((head.announces_deletion, head.quiet), self, borrowed, life);
-                wrap_padded(Self::KIND, Format::V4 as u8, body, padding)
+        let key = life.key.expect("whoever writes a record gives it a life first");
+        // The announcement and the quiet come first, to be in the record's head.
+        let head = self.head();
+        let padding = |length| Summary::padding(head.summary(), length);
+        let body = &((head.announces_deletion, head.quiet), self, borrowed, key, life);
+        match &life.additions {
+            Some(additions) => {
+                wrap_padded(Self::KIND, Format::V5 as u8, &(body, additions), padding)
             }
-            None if borrowed.is_empty() => wrap(Self::KIND, Format::V2 as u8, self),
-            None => wrap(Self::KIND, Format::V3 as u8, &(self, borrowed)),
+            None => wrap_padded(Self::KIND, Format::V4 as u8, body, padding),
         }
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        type Body = ((bool, Quiet), DatabaseRecord, Vec<Borrowed>, Secret, Life);
+        let assemble = |(_, rest, borrowed, key, mut life): Body, additions| {
+            (life.key, life.additions) = (Some(key), additions);
+            Self { borrowed, life, ..rest }
+        };
         let record = match Format::of(Self::KIND, bytes)? {
-            (Format::V2, body) => parse(body),
-            (Format::V3, body) => parse(body).map(|(rest, borrowed)| Self { borrowed, ..rest }),
-            (Format::V4, body) => {
-                parse(body).map(|(_, rest, borrowed, life): ((bool, Quiet), _, _, _)| Self {
-                    borrowed,
-                    life: Some(life),
-                    ..rest
-                })
-            }
+            (Format::V5, body) => parse(body).map(|(body, more)| assemble(body, Some(more))),
+            (Format::V4, body) => parse(body).map(|body| assemble(body, None)),
+            (format, body) => earlier::record(format, body),
         }?;
         let Self { borrowed, owner, txid, .. } = &record;
         let ends = std::iter::once(*txid).chain(borrowed.iter().map(|it| it.last));
@@ -338,9 +343,9 @@ impl Stored for CreationMarker {
 }
 
 impl CreationMarker {
-    /// The bytes of a marker that says that the name's first claim, which wrote `record`, created no database.
-    pub fn abandoned(record: &DatabaseRecord) -> Bytes {
-        let verdicts = Verdicts { is_abandoned: record.life.is_some(), has_lent: false };
+    /// The bytes of a marker that says that the name's first claim created no database.
+    pub fn abandoned() -> Bytes {
+        let verdicts = Verdicts { is_abandoned: true, has_lent: false };
         Self { verdicts, ..Self::default() }.encode()
     }
 
@@ -384,8 +389,7 @@ impl RecordHead {
             parse(body).ok()?
         } else {
             let head: Self = parse(body).ok()?;
-            let announces = head.revision > 0 && head.revision.is_multiple_of(ANNOUNCING_REVISIONS);
-            ((announces, Quiet::default()), head)
+            ((earlier::announces_deletion(head.revision), Quiet::default()), head)
         };
         Some(Self { announces_deletion, quiet, ..head })
     }
@@ -438,14 +442,12 @@ mod tests {
                 let bytes = record.encode();
                 RecordHead::of(&bytes[..bytes.len().min(RecordHead::BYTES as usize)]).unwrap()
             };
-            for life in [None, Some(Life::drawn(|| 7))] {
-                let mut record = DatabaseRecord { life, ..record.clone() };
-                let head = head_of(&record);
-                assert_eq!(head.owner, record.owner);
-                assert_eq!(head.is_void(), !record.exists_with(page_count));
-                record.announce_deletion();
-                assert!(!head.announces_deletion() && head_of(&record).announces_deletion());
-            }
+            let mut record = DatabaseRecord { life: Life::drawn(|| 7), ..record };
+            let head = head_of(&record);
+            assert_eq!(head.owner, record.owner);
+            assert_eq!(head.is_void(), !record.exists_with(page_count));
+            record.announce_deletion();
+            assert!(!head.announces_deletion() && head_of(&record).announces_deletion());
         }
     }
 }

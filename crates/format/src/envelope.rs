@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 /// Of every structure that no later format has changed.
 pub(crate) const VERSION: u8 = Format::V2 as u8;
 
-/// A version of the format that nodes serve. Nothing of one may be written until [`fleet`](crate::FleetRecord)
+/// A version of the format that this build reads in place. Nothing of one may be written until [`fleet`](crate::FleetRecord)
 /// bears it too, and so keeps the builds that do not know it from starting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
@@ -20,11 +20,15 @@ pub enum Format {
     V3 = 3,
     /// Adds a record that has a [life](crate::Life), and encrypts what such a database keeps elsewhere.
     V4 = 4,
+    /// Gives a record its [additions](crate::Additions).
+    V5 = 5,
 }
 
 impl Format {
     /// The latest that users' fleets are given.
-    pub const RELEASED: Self = Self::V4;
+    pub const RELEASED: Self = Self::V5;
+    /// That of the last release, whose nodes run beside this build's until the fleet is upgraded.
+    pub const EARLIEST_SERVED: Self = Self::V4;
 
     /// Of an intact envelope of this kind.
     pub(crate) fn of(kind: [u8; 4], bytes: &[u8]) -> Result<(Self, &[u8]), Damage> {
@@ -43,6 +47,7 @@ impl TryFrom<u8> for Format {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(Damage::Newer(version)),
         }
     }
@@ -54,9 +59,9 @@ impl std::str::FromStr for Format {
     /// Only those that a new fleet can have.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text {
-            "3" => Ok(Self::V3),
             "4" => Ok(Self::V4),
-            _ => Err("a new fleet has format 3 or 4"),
+            "5" => Ok(Self::V5),
+            _ => Err("a new fleet has format 4 or 5"),
         }
     }
 }
@@ -71,14 +76,29 @@ pub enum Damage {
     #[error("it has format version {0}, which this node does not know: upgrade the node")]
     Newer(u8),
     #[error(
-        "it has format version {0}, and nodes serve none before {VERSION}: stop the fleet, convert \
+        "it has format version {0}, which nodes do not serve: stop the fleet, convert \
          it with `roost upgrade --bucket OLD --to NEW`, and start the nodes on NEW"
     )]
     Obsolete(u8),
     #[error(
-        "a conversion or a first backup into this prefix has not finished: run the same `roost upgrade --to` or `roost backup` again"
+        "it has format version {0}, which nodes do not serve: stop every node, run `roost upgrade` \
+         on this bucket, and start them again. docs/upgrading.md also has a way without a stop"
+    )]
+    NeedsUpgrade(u8),
+    #[error(
+        "an earlier release ran this fleet by its nodes' flags, and stored no final settings. State \
+         all three, as in `roost fleet set --retain 24h --tokens required --max-token-life none`"
+    )]
+    Unstated,
+    #[error(
+        "a conversion, a restore or a first backup into this prefix has not finished: run the same `roost upgrade --to`, `roost backup restore` or `roost backup` again"
     )]
     HalfConverted,
+    #[error(
+        "this prefix is a backup, and no fleet until `roost backup restore` or a node restores it. If it has \
+         no generation, its first run has not finished: run the same `roost backup` again"
+    )]
+    IsABackup,
     #[error(
         "this prefix has databases in both layouts of keys, since nodes once ran under another fleet's \
          record: see \"Two layouts\" in docs/bucket.md"
@@ -114,7 +134,14 @@ pub enum Damage {
 impl Damage {
     /// Whether the object is intact, and of a version of the format other than this build's.
     pub fn is_of_version(self) -> bool {
-        matches!(self, Self::Newer(_) | Self::Obsolete(_) | Self::HalfConverted)
+        matches!(
+            self,
+            Self::Newer(_)
+                | Self::Obsolete(_)
+                | Self::NeedsUpgrade(_)
+                | Self::HalfConverted
+                | Self::IsABackup
+        )
     }
 }
 

@@ -4,6 +4,8 @@
 //! name and the *epoch* of the child's that alone may create it, so two attempts are never confused.
 //! A fork of a fork pins only its parent, whose pin then keeps that one's own loan.
 
+use std::time::Duration;
+
 use roost_breaks::broken;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,9 @@ use crate::{DatabaseName, DatabaseRecord, Epoch, LayerId, LayerRef, TxId};
 
 /// Every swap of a parent writes its pins again. This is 10,000 forks with names of 24 bytes.
 const MAX_PIN_BYTES: usize = 256 << 10;
+
+/// A fork's [note](crate::keys::fork_note) stays for at least this long.
+pub const FORK_NOTES_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// One attempt at a fork.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,10 +122,8 @@ impl Forks {
 }
 
 impl DatabaseRecord {
-    /// Empty before format 4.
     pub fn forks(&self) -> &Forks {
-        static NONE: Forks = Forks { pins: Vec::new(), loans: Vec::new(), lost_up_to: None };
-        self.life.as_ref().map_or(&NONE, |life| &life.forks)
+        &self.life.forks
     }
 
     /// The forks of this database that have pins. One may come more than once.
@@ -152,16 +155,13 @@ impl DatabaseRecord {
         self.layers.iter_mut().for_each(|layer| *layer = layer.as_own());
         let indexes = self.layers.iter().filter_map(|it| Some((it.id, self.index_of(it)?)));
         let indexes = Vec::from_iter(indexes);
-        if let Some(life) = &mut self.life {
-            life.forks = Forks::default();
-            life.keep_maps(indexes.iter().map(|(id, index)| (*id, index)));
-        }
+        self.life.forks = Forks::default();
+        self.life.keep_maps(indexes.iter().map(|(id, index)| (*id, index)));
     }
 
     /// Takes out the loans that its layers, its history and its own pins have all done with.
     pub fn return_loans(&mut self) -> Vec<ForkId> {
-        let Some(life) = &mut self.life else { return Vec::new() };
-        let (Forks { pins, loans, .. }, history) = (&mut life.forks, &life.history);
+        let (Forks { pins, loans, .. }, history) = (&mut self.life.forks, &self.life.history);
         let is_done = |loan: &mut Loan| {
             let epoch = loan.epoch;
             let is_of_it = |id: &LayerId| id.is_on_loan() && id.epoch == epoch;
@@ -206,7 +206,7 @@ mod tests {
         ] {
             let mut life = Life::drawn(|| 1);
             loan.inspect(|&(from, epoch)| life.forks.add_loan(from.clone(), Epoch(epoch)));
-            let (epoch, owner, life) = (Epoch(epoch), is_owned.then_some(TermId(1)), Some(life));
+            let (epoch, owner) = (Epoch(epoch), is_owned.then_some(TermId(1)));
             let record =
                 DatabaseRecord { epoch, owner, life, ..DatabaseRecord::unused(child.clone()) };
             assert_eq!(record.use_of(&fork), expected, "{record:?}");

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::compress::{compress, decompress, stated_len};
-use crate::{Damage, ReplyPlace, TxId};
+use crate::{Damage, GrantId, ReplyPlace, TxId};
 
 /// The longest reply that an idempotency record holds.
 pub const MAX_REPLY_BYTES: usize = 40 << 20;
@@ -16,7 +16,7 @@ const MAX_BLOCK_BYTES: usize = MAX_REPLY_BYTES + (64 << 10);
 /// No other reply begins with this.
 const REFUSAL_MARK: &str = "!";
 
-/// How long a database has been awake over its whole life, by its owners' monotonic clocks.
+/// How long a database has been awake over its whole life, by the slower of its owner's clock and the store's.
 ///
 /// Idempotency records expire by this and not by the wall clock, so no clock that jumps can end one early.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl RequestKey {
         Self((u128::from_le_bytes(random) | 1).to_le_bytes())
     }
 
-    /// Of the record whose reply lists the callers that have left foreign keys off.
+    /// Before format 5, of the record whose reply lists the callers that have left foreign keys off.
     pub fn of_unused_offs() -> Self {
         Self::of_client(*b"foreign_keys=OFF")
     }
@@ -47,9 +47,14 @@ impl RequestKey {
         Self::of_client(xxhash_rust::xxh3::xxh3_128_with_seed(&self.0, request).to_le_bytes())
     }
 
-    /// Of the record that says which transaction `reply` shows, if that is older than its own commit.
+    /// Before format 5, of the record that says which transaction `reply` shows, if that is older than its own commit.
     pub fn of_older_rows(self, reply: &[u8]) -> Self {
         self.of_reuse(xxhash_rust::xxh3::xxh3_64(reply))
+    }
+
+    /// Of the record that says that this key's request was a step of a transaction. Only a settlement looks for it.
+    pub fn of_step(self) -> Self {
+        self.of_reuse(u64::from_le_bytes(*b"a step  "))
     }
 
     /// The same key, for a client that has shown it to be newer than `stamp`.
@@ -98,25 +103,79 @@ impl Step {
     }
 }
 
-/// The kind of token that sent a request, if it named neither a subject nor a tenant. Both kinds can
+/// The kind of token that sent a request, if it named neither a subject nor a tenant. Every kind can
 /// have the database pay, so the hashes of their requests can be the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyScope {
-    Admin = 0,
-    /// For one database, or for a prefix.
-    Named = 1,
+    Admin,
+    /// One of the next two. Format 4 does not say which.
+    Named,
+    Database,
+    Prefix,
 }
 
 impl KeyScope {
     /// A request that has a scope takes no step, so its record holds the scope as a step of stream zero.
     /// Streams are numbered at random, so every release carries such a step along, and none looks for it.
     fn as_step(self) -> Step {
-        Step { stream: 0, sequence: self as u64 }
+        Step { stream: 0, sequence: u64::from(self != Self::Admin) }
     }
 
-    /// What is XORed into a request's hash wherever no record's scope can tell the two kinds apart.
+    /// Of a token that is not an admin's.
+    pub fn named(has_prefix: Option<bool>) -> Self {
+        has_prefix.map_or(Self::Named, |it| if it { Self::Prefix } else { Self::Database })
+    }
+
+    /// Undoes [`Self::named`].
+    pub fn has_prefix(self) -> Option<bool> {
+        matches!(self, Self::Database | Self::Prefix).then_some(self == Self::Prefix)
+    }
+
+    /// As format 4 stores it.
+    #[must_use]
+    pub fn roughly(self) -> Self {
+        if self == Self::Admin { self } else { Self::Named }
+    }
+
+    pub fn may_be(self, other: Self) -> bool {
+        self == other || self == other.roughly() || self.roughly() == other
+    }
+
+    /// What is XORed into a request's hash wherever no record's scope can tell an admin from the others.
     pub fn mark(self) -> u64 {
         if self == Self::Admin { xxhash_rust::xxh3::xxh3_64(b"admin") } else { 0 }
+    }
+}
+
+/// What format 5 adds to an idempotency record. Most have none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Annex {
+    /// The request took a lease, and was given this.
+    pub grant: Option<GrantId>,
+    pub shown: Shown,
+    /// Its [scope's](KeyScope::has_prefix).
+    pub has_prefix: Option<bool>,
+}
+
+/// Which transaction a recorded reply names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shown {
+    #[default]
+    ItsOwn,
+    /// It changed no page, and others had committed since it read.
+    Older(TxId),
+    /// It changed no page, and its transaction was lost.
+    Nothing,
+}
+
+impl Shown {
+    /// `own` is the commit that the reply's record is in.
+    pub fn txid(self, own: Option<TxId>) -> Option<TxId> {
+        match self {
+            Self::ItsOwn => own,
+            Self::Older(txid) => Some(txid),
+            Self::Nothing => None,
+        }
     }
 }
 
@@ -132,11 +191,28 @@ pub struct IdempotencyRecord {
     /// builds do not look, so it is `None` if such a build packed the block.
     #[serde(skip)]
     pub txid: Option<TxId>,
+    /// A block and a commit both keep this after all that format 4 has.
+    #[serde(skip)]
+    pub annex: Option<Box<Annex>>,
 }
 
 impl IdempotencyRecord {
     pub fn new(key: RequestKey, request: u64, reply: Bytes) -> Self {
-        Self { key, request, reply, step: None, txid: None }
+        Self { key, request, reply, step: None, txid: None, annex: None }
+    }
+
+    pub fn annex(&self) -> Annex {
+        self.annex.as_deref().copied().unwrap_or_default()
+    }
+
+    #[must_use]
+    pub fn with_annex(self, annex: Annex) -> Self {
+        Self { annex: (annex != Annex::default()).then(|| Box::new(annex)), ..self }
+    }
+
+    #[must_use]
+    pub fn of_step(self, step: Option<Step>) -> Self {
+        Self { step: step.or(self.step), ..self }
     }
 
     #[must_use]
@@ -156,12 +232,15 @@ impl IdempotencyRecord {
 
     #[must_use]
     pub fn of_scope(self, scope: Option<KeyScope>) -> Self {
-        Self { step: self.step.or(scope.map(KeyScope::as_step)), ..self }
+        let annex = Annex { has_prefix: scope.and_then(KeyScope::has_prefix), ..self.annex() };
+        Self { step: self.step.or(scope.map(KeyScope::as_step)), ..self }.with_annex(annex)
     }
 
     /// `None` if its request had none, or if an earlier release wrote it.
     pub fn scope(&self) -> Option<KeyScope> {
-        [KeyScope::Admin, KeyScope::Named].into_iter().find(|it| self.step == Some(it.as_step()))
+        [KeyScope::Admin, KeyScope::named(self.annex().has_prefix)]
+            .into_iter()
+            .find(|it| self.step == Some(it.as_step()))
     }
 
     /// Its step's key finds it too, but only in a block that has been found by another of its keys.
@@ -196,9 +275,13 @@ pub struct IdempotencyBlock {
 impl IdempotencyBlock {
     pub fn pack(idempotency_records: &[IdempotencyRecord], newest: Age) -> Self {
         let txids = Vec::from_iter(idempotency_records.iter().map(|record| record.txid));
-        let plain = match txids.iter().any(Option::is_some) {
-            true => postcard::to_stdvec(&(idempotency_records, txids)),
-            false => postcard::to_stdvec(idempotency_records),
+        let annexes = Vec::from_iter(idempotency_records.iter().map(|it| it.annex.as_deref()));
+        let plain = if annexes.iter().any(Option::is_some) {
+            postcard::to_stdvec(&(idempotency_records, txids, annexes))
+        } else if txids.iter().any(Option::is_some) {
+            postcard::to_stdvec(&(idempotency_records, txids))
+        } else {
+            postcard::to_stdvec(idempotency_records)
         };
         let plain = plain.expect("writing to memory cannot fail");
         assert!(plain.len() <= MAX_BLOCK_BYTES, "no successor would read so large a block");
@@ -212,8 +295,10 @@ impl IdempotencyBlock {
         let plain = self.plain()?;
         let (mut records, rest): (Vec<IdempotencyRecord>, _) =
             postcard::take_from_bytes(&plain).map_err(|_| Damage::Malformed)?;
-        let txids: Vec<Option<TxId>> = postcard::from_bytes(rest).unwrap_or_default();
+        let (txids, rest): (Vec<_>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
         records.iter_mut().zip(txids).for_each(|(record, txid)| record.txid = txid);
+        let annexes: Vec<_> = postcard::from_bytes(rest).unwrap_or_default();
+        records.iter_mut().zip(annexes).for_each(|(record, annex)| record.annex = annex);
         Ok(records)
     }
 

@@ -4,6 +4,7 @@ pub mod dots;
 mod layout;
 
 pub use self::layout::{Layout, Place, Shard};
+use crate::table::RunId;
 use crate::{
     ArchiveId, AtHome, Cell, DatabaseName, DoubtedTimes, Epoch, LayerId, LayerRef, PackId, PartId,
     SearchId, TermId, Timestamp,
@@ -18,8 +19,14 @@ pub const PLACEMENT: &str = "placement";
 pub const MEMBERS: &str = "members/";
 pub const PEERS: &str = "peers/";
 pub const TERMS: &str = "terms/";
+pub const HEIRS: &str = "heirs/";
 pub const DATABASES: &str = "entities/";
 pub const CREATION_MARKERS: &str = "births/";
+pub const CATALOGUE: &str = "catalogue/";
+pub const INDEX: &str = "index/";
+pub const INDEX_HEAD: &str = "index/head";
+pub const BATCHES: &str = "index/batches/";
+pub const TIMER_RUNS: &str = "index/timers/";
 pub const JUMPS: &str = "jumps/";
 /// Only a backup, or a fleet that began as one, has these.
 pub const FLEET_JUMPS: &str = "jumps/new/";
@@ -31,8 +38,16 @@ pub const SEARCHES: &str = "searches/";
 pub const ARCHIVES: &str = "archives/";
 pub const ARCHIVE_CUTOFF: &str = "archives/cutoff";
 pub const CLOCKS: &str = "clocks/";
-/// Only a backup has these, and it can do without them.
+pub const INCARNATION: &str = "incarnation";
+pub const HOME: &str = "home/";
+pub const HOME_PLACE: &str = "home/place";
+pub const HOME_ANCHOR: &str = "home/anchor";
+pub const FORKS: &str = "forks/";
+/// Only a backup, or a fleet that began as one, has these. [`crate::backup`] spells them.
 pub const BACKUP: &str = "backup/";
+pub const GENERATIONS: &str = "backup/generations/";
+pub const BACKUP_NAMES: &str = "backup/names/";
+pub const BACKUP_DATA: &str = "backup/data/";
 pub const BACKUP_SOURCE: &str = "backup/source";
 /// Every key that a fleet depends on begins with one of these.
 pub const ROOTS: &[&str] = &[
@@ -44,16 +59,22 @@ pub const ROOTS: &[&str] = &[
     MEMBERS,
     PEERS,
     TERMS,
+    HEIRS,
     LOGS,
     PACKS,
     OVERFLOWS,
     DATABASES,
     CREATION_MARKERS,
+    CATALOGUE,
+    INDEX,
     JUMPS,
     LAYERS,
     SEARCHES,
     ARCHIVES,
     CLOCKS,
+    FORKS,
+    INCARNATION,
+    HOME,
 ];
 
 /// A copy of one revision of the rules in [`POLICY`].
@@ -71,6 +92,11 @@ pub fn term(term: TermId) -> String {
 
 pub fn term_of(key: &str) -> Option<TermId> {
     term_id(key.strip_prefix(TERMS)?)
+}
+
+/// A copy of the term's record, as it was when its [heirs](crate::Will::heirs) had been named.
+pub fn heirs(term: TermId) -> String {
+    format!("{HEIRS}{term}")
 }
 
 /// An empty marker, there from a term's start until it has been swept.
@@ -156,6 +182,45 @@ pub fn creation_marker(name: &DatabaseName) -> String {
     format!("{CREATION_MARKERS}{:04x}/{name}", hash_of(name))
 }
 
+/// The prefix of one part's head and runs.
+pub fn catalogue_part(part: Shard) -> String {
+    format!("{CATALOGUE}{}/", part.first_digits())
+}
+
+pub fn catalogue_head(part: Shard) -> String {
+    catalogue_part(part) + "head"
+}
+
+/// A run of the [table](crate::table) whose runs are in this `folder`.
+pub fn run(folder: &str, RunId { revision, number }: RunId) -> String {
+    format!("{folder}{revision}-{number:016x}")
+}
+
+pub fn run_of(folder: &str, key: &str) -> Option<RunId> {
+    let (revision, number) = key.strip_prefix(folder)?.split_once('-')?;
+    let id =
+        RunId { revision: revision.parse().ok()?, number: u64::from_str_radix(number, 16).ok()? };
+    (key == run(folder, id)).then_some(id)
+}
+
+pub fn catalogue_run(part: Shard, id: RunId) -> String {
+    run(&catalogue_part(part), id)
+}
+
+pub fn catalogue_run_of(key: &str) -> Option<(Shard, RunId)> {
+    let part = Shard::of(key)?;
+    Some((part, run_of(&catalogue_part(part), key)?))
+}
+
+/// A batch of the index. They sort by number.
+pub fn batch(number: u64) -> String {
+    format!("{BATCHES}{number:020}")
+}
+
+pub fn batch_of(key: &str) -> Option<u64> {
+    key.strip_prefix(BATCHES)?.parse().ok().filter(|&number| key == batch(number))
+}
+
 pub fn jumps(name: &DatabaseName) -> String {
     format!("{JUMPS}{:04x}/{name}/", hash_of(name))
 }
@@ -198,10 +263,12 @@ pub fn layer(name: &DatabaseName, LayerId { epoch, number }: LayerId) -> String 
 }
 
 pub fn part(name: &DatabaseName, part: PartId) -> String {
-    match part.number {
-        0 => layer(name, part.layer),
-        number => format!("{}.{number}", layer(name, part.layer)),
-    }
+    numbered_part(&layer(name, part.layer), part.number)
+}
+
+/// The key of any part of an object, given that of its `first`.
+pub fn numbered_part(first: &str, number: u16) -> String {
+    if number == 0 { first.into() } else { format!("{first}.{number}") }
 }
 
 /// The key of the part that holds this byte of a layer.
@@ -234,12 +301,21 @@ pub fn doubted_times_of(key: &str) -> Option<DoubtedTimes> {
     Some(DoubtedTimes { from: time(from)?, to: time(to)? })
 }
 
-pub fn backup(number: u64) -> String {
-    format!("{BACKUP}{number}")
+/// The prefix of the [notes](fork_note) of a database's recent forks.
+pub fn fork_notes(parent: &DatabaseName) -> String {
+    format!("{FORKS}{:04x}/{parent}/", hash_of(parent))
 }
 
-pub fn is_backup(key: &str) -> bool {
-    number_of(key).is_some_and(|number| key == backup(number))
+/// An empty marker, which says that `child` may have been forked from `parent` at about this time.
+pub fn fork_note(parent: &DatabaseName, child: &DatabaseName, time: Timestamp) -> String {
+    format!("{}{child}/{}", fork_notes(parent), time.since_1970().as_secs())
+}
+
+/// The child and the time.
+pub fn fork_note_of(key: &str) -> Option<(DatabaseName, Timestamp)> {
+    let mut fields = key.strip_prefix(FORKS)?.split('/').skip(2);
+    let child = fields.next()?.parse().ok()?;
+    Some((child, std::time::Duration::from_secs(fields.next()?.parse::<u32>().ok()?.into()).into()))
 }
 
 /// They sort by when they are due.

@@ -1,13 +1,12 @@
 //! `layers/<hash>/<name>/<epoch>/<n>`: pages and idempotency records that have outgrown a database's record.
 //!
 //! ```text
-//! plain        index, in an envelope | idempotency records, in an envelope | packed pages, in order of number
-//! encrypted    map | key table | (length: u32 | block of idempotency records) ... | pages, in order of number
+//! map | key table | (length: u32 | block of idempotency records) ... | pages, in order of number
 //! ```
 //!
-//! A plain index may be followed, within its envelope, by a [key table](crate::key_table). From format 4 on a
-//! layer is encrypted as a section is, and has a [map](crate::layer_map) for an index. Its map and
-//! pages are under a secret that is derived from its own. A fork is lent only that one, and so none of its parent's replies.
+//! A layer is encrypted as a section is, and has a [map](crate::layer_map) for an index. Its map and pages are
+//! under a secret that is derived from its own. A fork is lent only that one, and so none of its parent's replies.
+//! Layers from before format 4 are [plain](crate::earlier).
 //!
 //! It lies at the start of an [object](crate::object).
 
@@ -15,11 +14,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use roost_breaks::broken;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cipher::Cipher;
-use crate::envelope::{VERSION, parse, unwrap, wrap};
+use crate::earlier;
+use crate::envelope::parse;
 use crate::idempotency::assert_whole;
 use crate::key_table::KeyTable;
 use crate::layer_map::{DraftMap, LayerMap};
@@ -31,8 +30,6 @@ use crate::{AtHome, DatabaseName, NewObject, ObjectRef, PartId, ReplyPlace, Secr
 const FIRST_ON_LOAN: u64 = 1 << 63;
 /// Before each encrypted block of idempotency records.
 const LENGTH_BYTES: usize = 4;
-/// The CRC-32 that follows the last plain block in its envelope.
-const TRAILER_BYTES: u64 = 4;
 /// About what an entry of a plain index takes: at least 6, and 7 unless its page is tiny.
 const ENTRY_BYTES: u64 = 7;
 
@@ -66,8 +63,7 @@ pub struct LayerRef {
     pub(crate) kind: Kind,
     /// Of a plain layer. An encrypted one is known by its secret.
     pub(crate) index_hash: u64,
-    /// The number of its last part, and the size of each before that. The size is odd if, and only
-    /// if, a plain layer has a key table: its reference has no room for a field that earlier builds would keep.
+    /// The number of its last part, and the size of each before that.
     pub(crate) last_part: u16,
     pub(crate) part_bytes: u32,
 }
@@ -112,17 +108,6 @@ pub(crate) struct Entry {
     bytes: u16,
     #[serde(with = "postcard::fixint::le")]
     checksum: u32,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Entries(Vec<Entry>);
-
-impl Stored for Entries {
-    const KIND: [u8; 4] = *b"layr";
-}
-
-impl Stored for Vec<IdempotencyBlock> {
-    const KIND: [u8; 4] = *b"rcpt";
 }
 
 /// Where each page of a layer is. A page's *position* is its rank in the layer.
@@ -185,12 +170,14 @@ impl LayerIndex {
 
     /// The page at `position`, if `bytes` are what is stored for it.
     pub fn verify(&self, position: usize, bytes: Bytes) -> Result<PackedPage, Damage> {
-        if let Some(map) = &self.map {
-            return map.page(self.offsets[position], &bytes);
-        }
-        let intact =
-            crc32fast::hash(&bytes) == self.entries[position].checksum || broken!(TheDiskIsTrusted);
-        if intact { Ok(PackedPage(bytes)) } else { Err(Damage::Checksum) }
+        let checked = match &self.map {
+            Some(map) => map.page(self.offsets[position], &bytes),
+            None if crc32fast::hash(&bytes) == self.entries[position].checksum => {
+                return Ok(PackedPage(bytes));
+            }
+            None => Err(Damage::Checksum),
+        };
+        if broken!(TheDiskIsTrusted) { checked.or(Ok(PackedPage(bytes))) } else { checked }
     }
 }
 
@@ -293,7 +280,7 @@ impl LayerRef {
     }
 
     pub fn has_key_table(&self) -> bool {
-        self.encrypted().map_or(self.part_bytes % 2 == 1, |it| {
+        self.encrypted().map_or(earlier::has_key_table(self), |it| {
             it.map_bytes < self.index_bytes && !self.is_inherited()
         })
     }
@@ -310,10 +297,8 @@ impl LayerRef {
 
     /// Says that the layer, of `layer_bytes` in all, is stored as objects of at most `part_bytes`.
     pub(crate) fn cut(&mut self, layer_bytes: u64, part_bytes: u32) {
-        let parity = self.part_bytes % 2;
-        let part_bytes = part_bytes - (part_bytes + parity) % 2;
         self.last_part = ObjectRef::cut(self.id, layer_bytes, part_bytes).last_part;
-        self.part_bytes = if self.last_part == 0 { parity } else { part_bytes };
+        self.part_bytes = if self.last_part == 0 { 0 } else { part_bytes };
     }
 
     pub fn object(&self) -> ObjectRef {
@@ -332,7 +317,7 @@ impl LayerRef {
     /// `head` is the start of the layer.
     pub fn index(&self, head: &[u8]) -> Result<LayerIndex, Damage> {
         let (entries, map) = match self.encrypted() {
-            None => (self.index_envelope::<Entries>(head)?.0, None),
+            None => (earlier::entries(self, head)?, None),
             Some(encrypted @ Encrypted { map_bytes, pages, .. }) => {
                 let stored = bytes_at(head, 0..u64::from(*map_bytes))?;
                 let (map, lengths) = LayerMap::decode(
@@ -351,13 +336,6 @@ impl LayerRef {
         Ok(LayerIndex::new(entries, map, self))
     }
 
-    fn index_envelope<T: DeserializeOwned>(&self, head: &[u8]) -> Result<T, Damage> {
-        let stored = bytes_at(head, 0..self.index_bytes.into())?;
-        let contents = unwrap(Entries::KIND, VERSION, stored)?;
-        let is_ours = xxhash_rust::xxh3::xxh3_64(stored) == self.index_hash;
-        if is_ours { Ok(contents) } else { Err(Damage::Misplaced) }
-    }
-
     /// Its idempotency records as an owner holds them: from the key table, if there is one.
     pub fn kept_blocks(&self, head: &[u8]) -> Result<Vec<IdempotencyBlock>, Damage> {
         if !self.has_key_table() {
@@ -365,12 +343,7 @@ impl LayerRef {
         }
         let blocks = u64::from(self.index_bytes)..self.head_bytes();
         let Some(Encrypted { secret, map_bytes, .. }) = self.encrypted() else {
-            let (_, table): (Entries, KeyTable) = self.index_envelope(head)?;
-            return table.into_blocks(
-                self.id,
-                blocks.start..blocks.end.saturating_sub(TRAILER_BYTES),
-                0,
-            );
+            return earlier::key_table(self, head);
         };
         let start = u64::from(*map_bytes);
         let table = secret.decrypt(start, bytes_at(head, start..blocks.start)?)?;
@@ -408,7 +381,7 @@ impl LayerRef {
     }
 }
 
-fn bytes_at(bytes: &[u8], place: Range<u64>) -> Result<&[u8], Damage> {
+pub(crate) fn bytes_at(bytes: &[u8], place: Range<u64>) -> Result<&[u8], Damage> {
     bytes.get(place.start as usize..place.end as usize).ok_or(Damage::Malformed)
 }
 
@@ -433,10 +406,10 @@ pub struct NewLayer {
 }
 
 impl NewLayer {
-    /// It is encrypted if it is given a secret, which must have been drawn for it alone.
+    /// The secret must have been drawn for it alone.
     pub fn new(
         id: LayerId,
-        secret: Option<Secret>,
+        secret: Secret,
         pages: Vec<(PageNo, PackedPage)>,
         idempotency_records: Vec<IdempotencyBlock>,
     ) -> Self {
@@ -446,7 +419,7 @@ impl NewLayer {
     /// The table is the same blocks again, with their large replies erased.
     pub fn with_key_table(
         id: LayerId,
-        secret: Option<Secret>,
+        secret: Secret,
         mut pages: Vec<(PageNo, PackedPage)>,
         idempotency_records: Vec<IdempotencyBlock>,
         key_table: Option<Vec<IdempotencyBlock>>,
@@ -455,10 +428,7 @@ impl NewLayer {
         pages.sort_unstable_by_key(|(number, _)| *number);
         assert!(pages.is_sorted_by(|a, b| a.0 < b.0), "a layer has one version of a page");
         let key_table = key_table.map(|blocks| KeyTable::new(&idempotency_records, blocks));
-        match secret {
-            Some(secret) => Self::encrypted(id, secret, &pages, &idempotency_records, key_table),
-            None => Self::plain(id, &pages, idempotency_records, key_table),
-        }
+        Self::encrypted(id, secret, &pages, &idempotency_records, key_table)
     }
 
     fn encrypted(
@@ -501,42 +471,6 @@ impl NewLayer {
         Self { reference, index, bytes: bytes.into() }
     }
 
-    fn plain(
-        id: LayerId,
-        pages: &[(PageNo, PackedPage)],
-        idempotency_records: Vec<IdempotencyBlock>,
-        key_table: Option<KeyTable>,
-    ) -> Self {
-        let entry = |(page, packed): &(PageNo, PackedPage)| Entry {
-            page: *page,
-            bytes: packed.0.len().try_into().expect("a packed page is about as small as a page"),
-            checksum: crc32fast::hash(&packed.0),
-        };
-        let entries = Entries(pages.iter().map(entry).collect());
-        let stored_index = match &key_table {
-            Some(key_table) => wrap(Entries::KIND, VERSION, &(&entries, key_table)),
-            None => entries.encode(),
-        };
-        let stored_idempotency_records = idempotency_records.encode();
-        let reference = LayerRef {
-            id,
-            index_bytes: stored_index.len().try_into().expect("a database's size is limited"),
-            idempotency_bytes: stored_idempotency_records
-                .len()
-                .try_into()
-                .expect("idempotency records are limited"),
-            newest_idempotency_record: idempotency_records.last().map(|block| block.newest),
-            kind: Kind::Plain,
-            index_hash: xxhash_rust::xxh3::xxh3_64(&stored_index),
-            last_part: 0,
-            part_bytes: key_table.is_some().into(),
-        };
-        let mut pieces: Vec<&[u8]> = vec![&stored_index, &stored_idempotency_records];
-        pieces.extend(pages.iter().map(|(_, packed)| &packed.0[..]));
-        let index = LayerIndex::new(entries.0, None, &reference);
-        Self { reference, index, bytes: pieces.concat().into() }
-    }
-
     /// Has it stored as objects of at most this size, and not as one.
     pub fn in_parts_of(mut self, part_bytes: u32) -> Self {
         self.reference.cut(self.bytes.len() as u64, part_bytes);
@@ -574,13 +508,13 @@ mod tests {
     use super::*;
     use crate::{IdempotencyRecord, PART_BYTES, RequestKey};
 
-    const SECRETS: [Option<Secret>; 2] = [None, Some(Secret([7; 32]))];
+    const SECRET: Secret = Secret([7; 32]);
 
     fn layer(fill: u8) -> NewLayer {
-        layer_under(None, fill)
+        layer_under(SECRET, fill)
     }
 
-    fn layer_under(secret: Option<Secret>, fill: u8) -> NewLayer {
+    fn layer_under(secret: Secret, fill: u8) -> NewLayer {
         let page = |n: u8| (PageNo(n.into()), PackedPage::pack(&[n + fill; PAGE_BYTES]));
         NewLayer::new(
             LayerId { epoch: Epoch(1), number: 0 },
@@ -592,23 +526,18 @@ mod tests {
 
     #[test]
     fn one_page_is_read_with_only_the_index() {
-        for secret in SECRETS {
-            let NewLayer { reference, bytes, .. } = layer_under(secret, 0);
-            let index = reference.index(&bytes[..reference.index_bytes as usize]).unwrap();
-            assert_eq!(index.position(PageNo(3)), None);
-            let position = index.position(PageNo(5)).unwrap();
-            let place = index.place(position..position + 1);
-            let packed = bytes.slice(place.start as usize..place.end as usize);
-            assert_eq!(
-                *index.verify(position, packed.clone()).unwrap().unpack().unwrap(),
-                [5; 4096]
-            );
-            assert_eq!(index.verify(position + 1, packed), Err(Damage::Checksum));
-            let mut pages = bytes[reference.head_bytes() as usize..].to_vec();
-            assert!(index.is_intact(0..3, &pages.clone().into()));
-            pages[20] ^= 1;
-            assert!(!index.is_intact(0..3, &pages.into()));
-        }
+        let NewLayer { reference, bytes, .. } = layer(0);
+        let index = reference.index(&bytes[..reference.index_bytes as usize]).unwrap();
+        assert_eq!(index.position(PageNo(3)), None);
+        let position = index.position(PageNo(5)).unwrap();
+        let place = index.place(position..position + 1);
+        let packed = bytes.slice(place.start as usize..place.end as usize);
+        assert_eq!(*index.verify(position, packed.clone()).unwrap().unpack().unwrap(), [5; 4096]);
+        assert_eq!(index.verify(position + 1, packed), Err(Damage::Checksum));
+        let mut pages = bytes[reference.head_bytes() as usize..].to_vec();
+        assert!(index.is_intact(0..3, &pages.clone().into()));
+        pages[20] ^= 1;
+        assert!(!index.is_intact(0..3, &pages.into()));
     }
 
     #[test]
@@ -637,7 +566,7 @@ mod tests {
         };
         let id = layer(0).reference.id;
         let NewLayer { reference, bytes, .. } =
-            NewLayer::new(id, None, (1..128).map(noise).collect(), vec![]);
+            NewLayer::new(id, SECRET, (1..128).map(noise).collect(), vec![]);
         assert!((1.0..1.05).contains(&(reference.most_bytes() as f64 / bytes.len() as f64)));
     }
 
@@ -651,12 +580,10 @@ mod tests {
         let mut table = whole.clone();
         table.iter_mut().for_each(|block| block.erase_replies(|_| false));
         let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
-        for (part_bytes, secret) in
-            [100, 101, PART_BYTES].map(|it| SECRETS.map(|secret| (it, secret))).concat()
-        {
+        for part_bytes in [100, 101, PART_BYTES] {
             let (id, table) = (layer(0).reference.id, Some(table.clone()));
             let NewLayer { reference, bytes, .. } =
-                NewLayer::with_key_table(id, secret, pages.clone(), whole.clone(), table)
+                NewLayer::with_key_table(id, SECRET, pages.clone(), whole.clone(), table)
                     .in_parts_of(part_bytes);
             assert!(reference.has_key_table());
             assert!(!layer(0).in_parts_of(part_bytes).reference.has_key_table());
@@ -685,7 +612,7 @@ mod tests {
         let blocks = vec![IdempotencyBlock::pack(&[record], Age::default())];
         let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
         let NewLayer { reference, bytes, .. } =
-            NewLayer::new(layer(0).reference.id, SECRETS[1], pages.clone(), blocks);
+            NewLayer::new(layer(0).reference.id, SECRET, pages.clone(), blocks);
         let lent = reference.lent(&a, Epoch(3), 0).unwrap().lent(&b, Epoch(7), 1).unwrap();
         assert_eq!((lent.at_home(&c), lent.parts().count()), ((a, reference.object()), 0));
         let lent_from_a_copy = lent.as_own().lent(&c, Epoch(9), 0).unwrap();
@@ -702,8 +629,7 @@ mod tests {
 
     #[test]
     fn another_intact_layer_is_not_taken_for_this_one() {
-        assert_eq!(layer(0).reference.index(&layer(1).bytes).unwrap_err(), Damage::Misplaced);
-        let [ours, other] = [1, 2].map(|fill| layer_under(Some(Secret([fill; 32])), 0));
+        let [ours, other] = [1, 2].map(|fill| layer_under(Secret([fill; 32]), 0));
         assert_eq!(ours.reference.index(&other.bytes).unwrap_err(), Damage::Checksum);
     }
 }

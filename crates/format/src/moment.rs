@@ -87,6 +87,10 @@ impl DoubtedTimes {
         Self { from: second(one.min(other), 0).into(), to: second(one.max(other), 1).into() }
     }
 
+    pub fn contains(self, time: Timestamp) -> bool {
+        (self.from..self.to).contains(&time)
+    }
+
     pub fn joined_with(self, other: Self) -> Self {
         Self { from: self.from.min(other.from), to: self.to.max(other.to) }
     }

@@ -200,7 +200,7 @@ mod tests {
     fn a_piece_is_read_from_the_parts_by_its_own_reference_and_offset_alone() {
         let id = LayerId { epoch: Epoch(1), number: 0 };
         let pages = vec![(PageNo(1), PackedPage::pack(&[1; PAGE_BYTES]))];
-        let mut layer = NewLayer::new(id, None, pages, vec![]);
+        let mut layer = NewLayer::new(id, Secret([7; 32]), pages, vec![]);
         let mut sections = [1, 2].map(|fill| NewSection::new(Secret([fill; 32])));
         let [_, place] = sections.each_mut().map(|it| (it.push(b"first"), it.push(b"other")).1);
         let (object, references) = NewObject::behind(&mut layer, sections.into(), 10);

@@ -29,6 +29,11 @@ impl Ring {
         Cell((slot.0 % self.cells()) as u16)
     }
 
+    /// Where a log begins. The round before it is of placeholders, so that no cell is ever empty.
+    pub fn first_slot(self) -> Slot {
+        Slot(self.cells())
+    }
+
     /// The first slot that would take the place of one at or above the watermark.
     pub fn end(self, watermark: Slot) -> Slot {
         Slot(watermark.0 + self.cells())

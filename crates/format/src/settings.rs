@@ -10,8 +10,8 @@ use crate::{Damage, Stored};
 
 /// The object has a version of its own, because builds that do not know it never read it.
 const VERSION: u8 = 1;
-/// The same body as version 1, with [`SettingsRecord::expects_peers`] set.
-const VERSION_EXPECTING_PEERS: u8 = 2;
+/// The same body as version 1, with [`SettingsRecord::is_provisional`] set.
+const PROVISIONAL_VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsRecord {
@@ -31,10 +31,10 @@ pub struct SettingsRecord {
     pub lineage: [u8; 32],
     /// In a backup on which no node has started: the original's `lineage`.
     pub backup_of: Option<[u8; 32]>,
-    /// The fleet is being upgraded from a build that stored no settings, and stopped nodes may have yet
-    /// to state their retention. Only the stored object says this; peers do not pass it on.
+    /// An earlier release stored these from the flags of the first nodes that it upgraded, and others may
+    /// have had stricter ones. No node starts on them until an operator has stated all three settings.
     #[serde(skip)]
-    pub expects_peers: bool,
+    pub is_provisional: bool,
 }
 
 impl SettingsRecord {
@@ -46,14 +46,14 @@ impl Stored for SettingsRecord {
     const KIND: [u8; 4] = *b"stng";
 
     fn encode(&self) -> Bytes {
-        let version = if self.expects_peers { VERSION_EXPECTING_PEERS } else { VERSION };
+        let version = if self.is_provisional { PROVISIONAL_VERSION } else { VERSION };
         wrap(Self::KIND, version, self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, Damage> {
         match unwrap(Self::KIND, VERSION, bytes) {
-            Err(Damage::Newer(version @ VERSION_EXPECTING_PEERS)) => {
-                Ok(Self { expects_peers: true, ..unwrap(Self::KIND, version, bytes)? })
+            Err(Damage::Newer(version @ PROVISIONAL_VERSION)) => {
+                Ok(Self { is_provisional: true, ..unwrap(Self::KIND, version, bytes)? })
             }
             decoded => decoded,
         }
@@ -76,7 +76,7 @@ mod tests {
             fingerprint_seed: 6,
             lineage: [7; 32],
             backup_of: Some([8; 32]),
-            expects_peers: false,
+            is_provisional: false,
         };
         let fields = [2, 3, 0, 0, 1, 1, 4, 0, 5, 6];
         let mut bytes = [&b"stng\x01"[..], &fields, &[7; 32], &[1], &[8; 32]].concat();
@@ -86,8 +86,8 @@ mod tests {
     }
 
     #[test]
-    fn version_2_expects_peers() {
-        let settings = SettingsRecord { edition: 3, expects_peers: true, ..Default::default() };
+    fn version_2_is_provisional() {
+        let settings = SettingsRecord { edition: 3, is_provisional: true, ..Default::default() };
         assert!(settings.encode().starts_with(b"stng\x02\x03"));
         assert_eq!(SettingsRecord::decode(&settings.encode()), Ok(settings));
         let later = wrap(SettingsRecord::KIND, 3, &settings);

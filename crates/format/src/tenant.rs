@@ -47,3 +47,17 @@ impl fmt::Debug for Tenant {
         self.0.fmt(f)
     }
 }
+
+/// Who pays for a piece of work.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Account {
+    pub tenant: Tenant,
+    pub database: DatabaseName,
+}
+
+impl Account {
+    /// For a database that is its own tenant.
+    pub fn own(database: &DatabaseName) -> Self {
+        Self { tenant: database.clone().into(), database: database.clone() }
+    }
+}

@@ -1,11 +1,14 @@
 //! `terms/<term>`: a node's lease, and the table of contents of its log.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::envelope::{Format, parse, wrap};
+use crate::backup::Placeholder;
+use crate::envelope::{Format, VERSION, parse, unwrap, wrap};
 use crate::v1::Unfinished;
-use crate::{Cell, Damage, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, keys};
+use crate::{
+    Cell, Damage, DatabaseName, Ring, SealNote, Slot, Stored, Superseded, TermId, Will, keys,
+};
 
 /// Who holds a term, and where to reach them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +34,7 @@ pub enum TermState {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TermRecord {
     pub member: Member,
     /// Rises with every swap, so that no two versions have the same bytes.
@@ -42,7 +46,7 @@ pub struct TermRecord {
     /// The first slot that may hold something that no pack does.
     pub watermark: Slot,
     /// Until fenced without a loss: the cells that may be empty, although a slot below the watermark had its place in
-    /// them. A holder that shuts down adds all in which nothing has landed from the watermark on.
+    /// them, as those of a young log that have no placeholder yet. A holder that shuts down adds all in which nothing has landed from the watermark on.
     pub unwritten: Vec<Cell>,
     /// The databases that may have layers which this term was going to name or to delete.
     pub gc_intents: Vec<DatabaseName>,
@@ -69,6 +73,62 @@ pub struct TermRecord {
         skip_serializing_if = "Option::is_none"
     )]
     pub zone: Option<String>,
+    /// Only while the holder cannot count on a majority. It only decides who seals, so a build that drops it does no harm either.
+    #[serde(default, deserialize_with = "crate::envelope::appended", skip_serializing)]
+    pub side: Option<Side>,
+    /// Only in format 5. It is stored before all the rest, and is left out of news.
+    #[serde(skip)]
+    pub will: Will,
+    /// Likewise, and after the will.
+    #[serde(skip)]
+    pub incumbency: Incumbency,
+}
+
+/// What a wake needs to tell which other terms may have been the homes of a sealed term's databases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incumbency {
+    /// By the holder's wall clock.
+    pub renewed_ms: u64,
+    /// Once sealed: when the oldest term started that the sealer knew to be alive. An older one has probably died
+    /// too, so nobody asks whether it has taken this one's place. If it does, it waits for its catalogue entries.
+    pub stand_ins_from_ms: u64,
+}
+
+/// Fields are told apart by their places, so a zone that is absent must be written if a side follows it.
+impl Serialize for TermRecord {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct UpToZone<'a>(#[serde(with = "TermRecord")] &'a TermRecord);
+        match (&self.zone, &self.side) {
+            (_, None) => UpToZone(self).serialize(to),
+            (None, side) => (UpToZone(self), &self.zone, side).serialize(to),
+            (Some(_), side) => (UpToZone(self), side).serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TermRecord {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::deserialize(from)
+    }
+}
+
+/// One side of a split, as one of its nodes sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    pub clients: Clients,
+    /// Those that it reaches among the fleet's lowest terms, in order.
+    pub terms: Vec<TermId>,
+}
+
+/// Whether clients reach a side.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Clients {
+    None,
+    /// Requests from before the split are waiting. Their clients may have been cut off too.
+    Earlier,
+    /// A request has come since the split.
+    New,
 }
 
 impl TermState {
@@ -86,7 +146,7 @@ impl TermRecord {
             state: TermState::Open,
             packs: Vec::new(),
             ring,
-            watermark: Slot(0),
+            watermark: ring.first_slot(),
             unwritten: Vec::new(),
             gc_intents: Vec::new(),
             seals: Vec::new(),
@@ -96,6 +156,9 @@ impl TermRecord {
             seal_note: None,
             needless: Vec::new(),
             zone: None,
+            side: None,
+            will: Will::default(),
+            incumbency: Incumbency::default(),
         }
     }
 
@@ -156,6 +219,23 @@ pub struct Loss {
 
 impl Stored for TermRecord {
     const KIND: [u8; 4] = *b"term";
+
+    fn encode(&self) -> Bytes {
+        if self.will == Will::default() && self.incumbency == Incumbency::default() {
+            wrap(Self::KIND, VERSION, self)
+        } else {
+            wrap(Self::KIND, Format::V5 as u8, &(&self.will, self.incumbency, self))
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, Damage> {
+        match Format::of(Self::KIND, bytes) {
+            Ok((Format::V5, body)) => {
+                parse(body).map(|(will, incumbency, rest)| Self { will, incumbency, ..rest })
+            }
+            _ => unwrap(Self::KIND, VERSION, bytes),
+        }
+    }
 }
 
 /// `fleet`: what all nodes share. The first node to start creates it.
@@ -192,9 +272,12 @@ impl Stored for FleetRecord {
                 parse(body).map(|(secret, layout)| Self { secret, format, layout })
             }
             Ok((format, body)) => Ok(Self { format, ..parse(body)? }),
-            Err(Damage::Misplaced) if Unfinished::decode(bytes).is_ok() => {
-                Err(Damage::HalfConverted)
-            }
+            Err(Damage::Misplaced) => Err(match Placeholder::decode(bytes) {
+                Ok(Placeholder::Backup { .. }) => Damage::IsABackup,
+                Ok(Placeholder::Restore { .. }) => Damage::HalfConverted,
+                Err(_) if Unfinished::decode(bytes).is_ok() => Damage::HalfConverted,
+                Err(_) => Damage::Misplaced,
+            }),
             Err(damage) => Err(damage),
         }
     }

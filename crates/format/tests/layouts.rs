@@ -31,10 +31,6 @@ fn blocks() -> Vec<IdempotencyBlock> {
     vec![IdempotencyBlock::pack(&[idempotency_record()], AGE)]
 }
 
-fn layer() -> NewLayer {
-    NewLayer::new(LayerId { epoch: Epoch(1), number: 2 }, None, pages(), blocks())
-}
-
 fn database() -> DatabaseRecord {
     DatabaseRecord {
         epoch: Epoch(1),
@@ -47,16 +43,10 @@ fn database() -> DatabaseRecord {
         page_count: 5,
         serial: 6,
         wakes: 7,
-        layers: vec![layer().reference],
         pages: pages(),
         idempotency_records: blocks(),
         ..DatabaseRecord::unused(name())
     }
-}
-
-fn borrowing_database() -> DatabaseRecord {
-    let borrowed = vec![Borrowed { term: TermId(8), epoch: Epoch(9), last: TxId(10) }];
-    DatabaseRecord { borrowed, ..database() }
 }
 
 fn log_record() -> LogRecord {
@@ -64,7 +54,7 @@ fn log_record() -> LogRecord {
     changes.whole(PageNo(1), &empty_database());
     changes.ranges(PageNo(2), &[0; PAGE_BYTES], &empty_database());
     let changes = changes.finish().as_bytes().clone();
-    let commit = Commit { age: AGE, idempotency_record: idempotency_record(), changes };
+    let commit = Commit::new(AGE, idempotency_record(), changes);
     LogRecord::new(name(), Epoch(1), TxId(2), &commit)
 }
 
@@ -151,7 +141,6 @@ fn specimens() -> Vec<(String, Bytes)> {
     let segment = Segment { slot: Slot(3), witnessed, read_lease_ms: 4, records };
     let cell = |slot| keys::cell(TERM, Ring::of(19).cell(Slot(slot)));
     let (pointer, mut overflow) = log_record().split(5);
-    let (part, layer) = layer().parts().next().unwrap();
     vec![
         (
             keys::FLEET.into(),
@@ -176,8 +165,6 @@ fn specimens() -> Vec<(String, Bytes)> {
         (keys::set_aside(TERM, Cell(6), 7), bundle::seal()),
         (keys::pack(pack_id()), bundle::encode(Label::Pack(pack_id()), [pointer].iter())),
         (keys::overflow_object(TERM, 5), overflow.remove(0)),
-        (keys::database(&name()), database().encode()),
-        (keys::database(&name()), borrowing_database().encode()),
         (keys::creation_marker(&name()), Bytes::new()),
         (
             keys::creation_marker(&name()),
@@ -188,7 +175,6 @@ fn specimens() -> Vec<(String, Bytes)> {
             }
             .encode(),
         ),
-        (keys::part(&name(), part), layer),
         search(Subject::Layers(vec![name()])),
         search(Subject::Term(TERM)),
         search(Subject::Quota(name().into(), name())),
@@ -197,7 +183,7 @@ fn specimens() -> Vec<(String, Bytes)> {
 }
 
 fn encrypted_layer(number: u64) -> NewLayer {
-    let (id, secret) = (LayerId { epoch: Epoch(1), number }, Some(Secret([number as u8; 32])));
+    let (id, secret) = (LayerId { epoch: Epoch(1), number }, Secret([number as u8; 32]));
     NewLayer::with_key_table(id, secret, pages(), blocks(), Some(blocks()))
 }
 
@@ -218,8 +204,7 @@ fn stamped_commit(at: u64) -> (Stamp, PackedCommit) {
     changes.ranges(PageNo(2), &page(1), &page(0));
     let reply = r#"{"type":"close"}}],"baton":null,"base_url":null}"#.into();
     let idempotency_record = IdempotencyRecord { reply, ..idempotency_record() };
-    let commit =
-        Commit { age: AGE, idempotency_record, changes: changes.finish().as_bytes().clone() };
+    let commit = Commit::new(AGE, idempotency_record, changes.finish().as_bytes().clone());
     let stamp = Stamp { at: Timestamp(at), is_kept: true };
     (stamp, commit.pack(Some(stamp)))
 }
@@ -258,7 +243,7 @@ fn with_a_history() -> (DatabaseRecord, Vec<(String, Bytes)>) {
     (history.visit_due, history.quiet_until) = (Timestamp(8), Timestamp(1 << 40));
     history.unchanged = Some((Moment { txid: TxId(9), at: Timestamp(10) }, TxId(11)));
     objects.push((keys::archive(ARCHIVE), archive.finish()));
-    (DatabaseRecord { life: Some(life), ..record }, objects)
+    (DatabaseRecord { life, ..record }, objects)
 }
 
 /// What format 4 adds, under the keys of a fleet that began in it.
@@ -290,6 +275,92 @@ fn specimens_of_format_4() -> Vec<(String, Bytes)> {
     specimens.into_iter().map(|(key, bytes)| (layout.stored(&key).into_owned(), bytes)).collect()
 }
 
+fn specimens_of_format_5() -> Vec<(String, Bytes)> {
+    let (layout, (mut record, _)) = (keys::Layout::HashFirst, with_a_history());
+    let mut additions = roost_format::Additions::new(roost_format::Identity([5; 16]));
+    let (asleep, grant) = (Tenure::Asleep { wakes: 6, until: Timestamp(7) }, GrantId([8; 16]));
+    let entries = [Tenure::Held, asleep, Tenure::Lapsed, Tenure::Released].map(|tenure| {
+        let fence = Fence { name: format!("{tenure:?}")[..4].parse().unwrap(), grant };
+        Entry::Lease(Lease { fence, ttl: AGE.0, tenure })
+    });
+    let off =
+        |ended_by| UnusedOff { caller: 10, client: 11, sender: 12, may_be_used: true, ended_by };
+    let offs = [EndedBy::ItsClient, EndedBy::ItsSender, EndedBy::Any].map(off);
+    let times = [(14, 15), (16, 16), (18, 17)].map(|(stamp, by_node)| {
+        let (stamp, by_node) = (Timestamp(stamp), Timestamp(by_node));
+        Entry::Times(roost_format::TwoTimes { stamp, by_node })
+    });
+    let handout = |of| Handout { name: "a".into(), of, grant, attempt: 20, until_ms: 21 };
+    let given = [Handed::Row(22), Handed::Lease(grant)].map(handout);
+    let timers =
+        [Waiting::Unread, Waiting::Brought, Waiting::NoTable, Waiting::Nothing, Waiting::From(23)]
+            .map(|waiting| {
+                Entry::Timers(TimerChange { waiting, ended: vec![grant], given: given.to_vec() })
+            });
+    let entries =
+        [&entries[..], &[Entry::UnusedOffs(offs.into()), Entry::Due(Some(19))], &times, &timers]
+            .concat();
+    additions.folded.lost_keys = Some(LostKeys { at: Timestamp(13), age: AGE });
+    entries.iter().for_each(|entry| additions.folded.apply(entry.clone()));
+    let annexed = idempotency_record().with_annex(Annex {
+        grant: Some(grant),
+        shown: Shown::Older(TxId(9)),
+        has_prefix: Some(true),
+    });
+    record.idempotency_records = vec![IdempotencyBlock::pack(std::slice::from_ref(&annexed), AGE)];
+    assert_eq!(record.idempotency_records[0].unpack(), Ok(vec![annexed.clone()]));
+    let commit = Commit { entries, ..Commit::new(AGE, annexed, Bytes::new()) };
+    let stamp = Some(Stamp::default());
+    assert_eq!(commit.pack(stamp).unpack(), Ok((commit.clone(), stamp)));
+    record.life.additions = Some(additions);
+    assert_eq!(DatabaseRecord::decode(&record.encode()).as_ref(), Ok(&record));
+    let specimens = [
+        (keys::FLEET.into(), FleetRecord { secret: [1; 32], format: Format::V5, layout }.encode()),
+        (keys::database(&name()), record.encode()),
+        ("a commit".into(), postcard::to_stdvec(&commit.pack(stamp)).unwrap().into()),
+    ];
+    specimens.into_iter().map(|(key, bytes)| (layout.stored(&key).into_owned(), bytes)).collect()
+}
+
+fn specimens_of_the_index() -> Vec<(String, Bytes)> {
+    use roost_format::index::{Batch, Change, Head, Rescheduling};
+    use roost_format::table::{RunId, RunWriter};
+    let (mut batch, id) = (Batch::default(), RunId { revision: 1, number: 2 });
+    batch.add_change(&name(), Change { txid: TxId(3), is_deleted: true });
+    batch
+        .add_timers(Rescheduling { txid: TxId(3), from_ms: Some(4), to_ms: Some(5) }.rows(&name()));
+    let mut writer = RunWriter::new(id, 2);
+    batch.timers.iter().for_each(|(key, &timer)| writer.push(key.clone(), timer));
+    let ((run, bytes), mut head) =
+        (writer.finish(), Head::beginning(6, 1).after_batch(&batch.timers));
+    head.timers.spill(&head.timers.clone(), run);
+    head.expire((roost_format::Timestamp(7), roost_format::Timestamp(8)), std::time::Duration::MAX);
+    head.lacks_timers = Some(9);
+    assert_eq!(Head::decode(&head.encode()).as_ref(), Ok(&head));
+    vec![
+        (keys::INDEX_HEAD.into(), head.encode()),
+        (keys::batch(1), batch.object(id)),
+        (keys::run(keys::TIMER_RUNS, id), bytes),
+    ]
+}
+
+fn specimens_of_the_catalogue() -> Vec<(String, Bytes)> {
+    use roost_format::catalogue::{Batch, Entry, Head};
+    use roost_format::table::{RunId, RunWriter};
+    let (part, entry) = (keys::Shard::of_name(&name()), Entry { epoch: Epoch(1), has_lent: true });
+    let batch = Batch { begun: [TERM].into(), ..Batch::of_name(&name(), entry) };
+    let earlier = Head::new(part, 2, true).with(&batch).unwrap();
+    let mut writer = RunWriter::new(RunId { revision: 3, number: 4 }, 1);
+    writer.push(name(), entry);
+    let (run, bytes) = writer.finish();
+    let key = keys::catalogue_run(part, run.id);
+    let mut head = Head { revision: earlier.revision + 1, ..earlier.clone() };
+    head.names.spill(&earlier.names, run);
+    assert_eq!(Head::decode(&head.encode()).as_ref(), Ok(&head));
+    let specimens = [(keys::catalogue_head(part), head.encode()), (key, bytes)];
+    specimens.map(|(key, bytes)| (keys::Layout::HashFirst.stored(&key).into_owned(), bytes)).into()
+}
+
 #[test]
 fn a_terms_record_that_ends_before_its_needless_versions_has_none() {
     let record = TermRecord { needless: Vec::new(), ..term() };
@@ -309,11 +380,42 @@ fn a_zone_follows_all_that_earlier_builds_read_of_a_terms_record() {
 }
 
 #[test]
-fn only_a_record_that_borrows_is_of_a_version_that_earlier_builds_leave_alone() {
-    for (record, version) in [(database(), 2), (borrowing_database(), 3)] {
-        let bytes = record.encode();
-        assert_eq!(RecordHead::of(&bytes).unwrap().owner, record.owner);
-        assert_eq!((bytes[4], DatabaseRecord::decode(&bytes)), (version, Ok(record)));
+fn so_does_a_side_with_a_zone_or_without() {
+    use roost_format::{Clients, Side};
+    let side = Some(Side { clients: Clients::New, terms: vec![TermId(7)] });
+    for (zone, its_bytes) in [(None, &b"\x00"[..]), (Some("b".into()), b"\x01\x01b")] {
+        let stated = TermRecord { zone, side: side.clone(), ..term() };
+        let (with, without) = (stated.encode(), term().encode());
+        let expected = [&without[..without.len() - 4], its_bytes, b"\x01\x02\x01\x07"].concat();
+        assert_eq!(with[..with.len() - 4], expected);
+        assert_eq!(TermRecord::decode(&with), Ok(stated));
+    }
+}
+
+#[test]
+fn records_and_a_plain_layer_of_formats_2_and_3_are_read() {
+    let bytes_of = |line: &str| {
+        let (_, hex) = line.split_once(':').unwrap();
+        let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+        Bytes::from_iter((0..hex.len()).step_by(2).map(byte))
+    };
+    let stored = Vec::from_iter(include_str!("earlier_layouts.txt").lines().map(bytes_of));
+    let [plain, borrowing, layer] = &stored[..] else { panic!("there are three objects") };
+    let loan = Borrowed { term: TermId(8), epoch: Epoch(9), last: TxId(10) };
+    for (bytes, borrowed) in [(plain, vec![]), (borrowing, vec![loan])] {
+        let mut record = DatabaseRecord::decode(bytes).unwrap();
+        assert_eq!(RecordHead::of(bytes).unwrap().owner, Some(TERM));
+        let reference = record.layers[0];
+        assert_eq!(record, DatabaseRecord { borrowed, layers: vec![reference], ..database() });
+
+        assert_eq!(reference.kept_blocks(layer), Ok(blocks()));
+        let (index, page) = (reference.index(layer).unwrap(), reference.head_bytes() as usize);
+        assert_eq!(index.verify(0, layer.slice(page..)).as_ref(), Ok(&pages()[0].1));
+        assert_eq!(index.verify(0, layer.slice(page + 1..)), Err(Damage::Checksum));
+
+        record.give_life(|| 1);
+        assert!(record.has_plain_past() && record.life.unused_offs.is_none());
+        assert_eq!(DatabaseRecord::decode(&record.encode()), Ok(record));
     }
 }
 
@@ -327,7 +429,15 @@ fn a_fences_seal_is_newer_to_whoever_does_not_look_behind_it() {
 #[test]
 fn no_layout_changes_unnoticed() {
     let mut found = String::new();
-    for (key, bytes) in specimens().into_iter().chain(specimens_of_format_4()) {
+    for (key, bytes) in [
+        specimens(),
+        specimens_of_format_4(),
+        specimens_of_format_5(),
+        specimens_of_the_catalogue(),
+        specimens_of_the_index(),
+    ]
+    .concat()
+    {
         writeln!(found, "{key}:{bytes:x}").unwrap();
     }
     // Saves writing the stored layouts by hand; there is no figure to measure. Off because the test
@@ -343,7 +453,7 @@ fn no_layout_changes_unnoticed() {
         changed.is_empty(),
         "the bytes of {changed:?} have changed. Add a Format in src/envelope.rs, unless no build \
          has been handed out since the last was added, or only a compressor's output differs. \
-         Give any new field a value in this file, update docs/formats.md, and then run \
+         Give any new field a value in this file, update docs/internals/formats.md, and then run \
          `RENEW_LAYOUTS=1 cargo test --workspace --test layouts`."
     );
 }

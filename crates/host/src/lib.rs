@@ -19,7 +19,7 @@ mod timers;
 
 pub use bucket::{
     BadLocation, CloudBucket, Location, OnProbation, ProbeError, outcome, probe, settings,
-    store_address,
+    store_address, verdict,
 };
 pub use descriptors::leave_shared_descriptors;
 pub use disk::ScratchFile;

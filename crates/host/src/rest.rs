@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::solo::Solo;
 
-/// The most that a rest adds to one hop of a request. Several threads cover for each other.
-const ROUND_ALONE: Duration = Duration::from_millis(2);
-const ROUND_OF_SEVERAL: Duration = Duration::from_millis(4);
+/// The most that a rest adds to one hop of a request. An interactive transaction meets twelve.
+const ROUND: Duration = Duration::from_millis(2);
 /// A commit meets four rests, which must be small beside its wait for the bucket. So a round is at most
 /// this part of that wait, and on a quick store there are no rests.
 const ROUNDS_IN_A_COMMIT: u32 = 16;
@@ -28,6 +28,8 @@ const ROUND_PER_LATENESS: u32 = 4;
 const REST_PER_WORK: u32 = 8;
 /// A shorter one would cost a wake and gather nothing.
 const SHORTEST: Duration = Duration::from_micros(500);
+/// Within this time of one step of a line of transactions, the next has come.
+const HURRY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static WOKE: Cell<Instant> = Cell::new(Instant::now());
@@ -35,17 +37,24 @@ thread_local! {
     static LATENESS: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// The microseconds that a commit usually waits for the bucket. Zero until the node has a log.
 #[derive(Clone, Default)]
-pub(crate) struct Rests(Arc<AtomicU64>);
+pub(crate) struct Rests {
+    /// How long a commit usually waits for the bucket. Zero until the node has a log.
+    commit_wait_us: Arc<AtomicU64>,
+    hurried: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Rests {
     pub fn fit_to(&self, commit_wait: Duration) {
-        self.0.store(commit_wait.as_micros() as u64, Ordering::Relaxed);
+        self.commit_wait_us.store(commit_wait.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    pub fn hurry(&self) {
+        *self.hurried.lock() = Some(Instant::now());
     }
 
     /// A runtime whose threads rest.
-    pub fn build(self, builder: &mut Builder, threads: usize) -> io::Result<Runtime> {
+    pub fn build(self, builder: &mut Builder) -> io::Result<Runtime> {
         let started = Arc::new(OnceLock::<Weak<Solo>>::new());
         let (on_unpark, on_park) = (started.clone(), started.clone());
         builder.on_thread_unpark(move || {
@@ -54,9 +63,8 @@ impl Rests {
         });
         builder.on_thread_park(move || {
             let Some(solo) = on_park.get().and_then(Weak::upgrade) else { return };
-            let longest = if threads == 1 || solo.is_on() { ROUND_ALONE } else { ROUND_OF_SEVERAL };
             let work = WOKE.get().elapsed();
-            let round = self.round().min(longest + LATENESS.get() * ROUND_PER_LATENESS);
+            let round = self.round().min(ROUND + LATENESS.get() * ROUND_PER_LATENESS);
             if let Some(late) = solo.end_work(work, rest_after(work, round)) {
                 LATENESS.set(lateness_after(LATENESS.get(), late));
             }
@@ -67,13 +75,16 @@ impl Rests {
     }
 
     fn round(&self) -> Duration {
-        Duration::from_micros(self.0.load(Ordering::Relaxed)) / ROUNDS_IN_A_COMMIT
+        if self.hurried.lock().is_some_and(|at| at.elapsed() < HURRY) {
+            return Duration::ZERO;
+        }
+        Duration::from_micros(self.commit_wait_us.load(Ordering::Relaxed)) / ROUNDS_IN_A_COMMIT
     }
 }
 
 /// Any timer is a little late, and one long stall shows no shortage.
 fn lateness_after(usual: Duration, late: Duration) -> Duration {
-    (usual * 31 + late.saturating_sub(SHORTEST / 4).min(ROUND_OF_SEVERAL)) / 32
+    (usual * 31 + late.saturating_sub(SHORTEST / 4).min(ROUND * 2)) / 32
 }
 
 fn rest_after(work: Duration, round: Duration) -> Option<Duration> {
@@ -93,12 +104,12 @@ mod tests {
         };
         assert_eq!(after(100, 1000), Duration::ZERO);
         assert!(after(10_000_000, 1) * ROUND_PER_LATENESS <= SHORTEST);
-        assert!(after(1000, 100) * ROUND_PER_LATENESS > ROUND_ALONE);
+        assert!(after(1000, 100) * ROUND_PER_LATENESS > ROUND);
     }
 
     #[test]
     fn a_thread_rests_neither_after_a_small_step_nor_when_it_is_needed_all_the_time() {
-        let rest = |work_us| rest_after(Duration::from_micros(work_us), ROUND_ALONE);
+        let rest = |work_us| rest_after(Duration::from_micros(work_us), ROUND);
         assert_eq!(rest(30), None);
         assert_eq!(rest(100), Some(Duration::from_micros(800)));
         assert_eq!(rest(600), Some(Duration::from_micros(1400)));
@@ -110,7 +121,7 @@ mod tests {
     fn a_thread_rests_on_a_clouds_bucket_and_not_on_a_quick_one() {
         let rests = Rests::default();
         rests.fit_to(Duration::from_millis(100));
-        assert!(rests.round() >= ROUND_OF_SEVERAL);
+        assert!(rests.round() >= ROUND);
         rests.fit_to(Duration::from_millis(8));
         assert_eq!(rest_after(Duration::from_micros(100), rests.round()), None);
     }

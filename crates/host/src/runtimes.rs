@@ -116,7 +116,7 @@ impl Threads {
         let runtime = if runtime == Runtime::Requests {
             // Replies are woken by the log's thread, into a queue that tokio by default takes from
             // so seldom that a busy thread would begin requests far faster than it answered them.
-            rests.clone().build(builder.global_queue_interval(2), count)?
+            rests.clone().build(builder.global_queue_interval(2))?
         } else {
             builder.on_thread_park(solo::nudge).build()?
         };
@@ -212,6 +212,10 @@ impl Host for Handles {
 
     fn expect_commits_to_wait(&self, time: Duration) {
         self.rests.fit_to(time);
+    }
+
+    fn hurry(&self) {
+        self.rests.hurry();
     }
 
     fn usage(&self) -> Usage {

@@ -121,7 +121,7 @@ impl Solo {
     }
 
     /// Whether one thread has all the work.
-    pub fn is_on(&self) -> bool {
+    fn is_on(&self) -> bool {
         self.state.lock().standing_by > 0
     }
 

@@ -50,7 +50,7 @@ impl Store {
 
 async fn create(bucket: &CloudBucket, key: &str, text: &'static str) -> Version {
     match bucket.put(LANE, key, text.into(), Condition::Absent).await {
-        Put::Won(version) => version,
+        Put::Won(version, _) => version,
         other => panic!("{other:?}"),
     }
 }
@@ -61,7 +61,7 @@ async fn race(bucket: &CloudBucket, key: &str, round: usize, when: Condition) ->
         let bytes = Bytes::from(format!("{round}-{racer}"));
         for _ in 0..100 {
             match bucket.put(LANE, key, bytes.clone(), when.clone()).await {
-                Put::Won(version) => return Some((bytes, version)),
+                Put::Won(version, _) => return Some((bytes, version)),
                 Put::Lost => return None,
                 Put::TryAgain(_) => tokio::time::sleep(Duration::from_millis(100)).await,
                 Put::Unknown(error) => panic!("{error}"),
@@ -83,7 +83,7 @@ async fn a_version_can_be_swapped_once() {
     assert_eq!(bucket.get(LANE, "key", None).await.unwrap().unwrap().version, first);
     let put = |key, when| bucket.put(LANE, key, "two".into(), when);
     assert!(matches!(put("key", Condition::Absent).await, Put::Lost));
-    assert!(matches!(put("key", Condition::Matches(first.clone())).await, Put::Won(_)));
+    assert!(matches!(put("key", Condition::Matches(first.clone())).await, Put::Won(..)));
     assert!(matches!(put("key", Condition::Matches(first.clone())).await, Put::Lost));
     assert!(matches!(put("missing", Condition::Matches(first)).await, Put::Lost));
     assert!(bucket.get(LANE, "missing", None).await.unwrap().is_none());
@@ -193,6 +193,18 @@ async fn reads_that_bypass_caches_get_the_same_answers() {
 }
 
 #[tokio::test]
+async fn an_object_is_said_to_have_a_version_only_while_it_does() {
+    let store = Store::new().await;
+    let bucket = store.under("versions");
+    let version = create(&bucket, "log/1", "segment").await;
+    assert!(bucket.has_version(LANE, "log/1", &version).await.unwrap());
+    let sealed = bucket.put(LANE, "log/1", "seal".into(), Condition::Matches(version.clone()));
+    assert!(matches!(sealed.await, Put::Won(..)));
+    assert!(!bucket.has_version(LANE, "log/1", &version).await.unwrap());
+    assert!(bucket.has_version(LANE, "log/2", &version).await.is_err());
+}
+
+#[tokio::test]
 async fn the_store_copies_an_object_only_while_it_has_the_version_that_is_named() {
     let store = Store::new().await;
     let bucket = store.under("copies");
@@ -206,7 +218,7 @@ async fn the_store_copies_an_object_only_while_it_has_the_version_that_is_named(
     assert_eq!(aside().await.unwrap(), "segment");
 
     let sealed = bucket.put(LANE, "log/1", "seal".into(), Condition::Matches(version.clone()));
-    assert!(matches!(sealed.await, Put::Won(_)));
+    assert!(matches!(sealed.await, Put::Won(..)));
     assert!(!copy(&version).await);
     assert_eq!(aside().await.unwrap(), "segment");
 

@@ -77,7 +77,7 @@ async fn put(bucket: &CloudBucket, when: Condition) -> Put {
 
 fn kind(put: &Put) -> &'static str {
     match put {
-        Put::Won(_) => "won",
+        Put::Won(..) => "won",
         Put::Lost => "lost",
         Put::TryAgain(BucketError::Throttled) => "slow down",
         Put::TryAgain(_) => "try again",
@@ -150,7 +150,7 @@ async fn each_cloud_gets_back_the_version_that_it_compares() {
     let expected = ["if-match: \"tag\"", "x-goog-if-generation-match: 42", "if-match: \"tag\""];
     for (cloud, header) in CLOUDS.into_iter().zip(expected) {
         let (bucket, seen) = canned(cloud, Some(200), "").await;
-        let Put::Won(version) = put(&bucket, Condition::Absent).await else { panic!("{cloud}") };
+        let Put::Won(version, _) = put(&bucket, Condition::Absent).await else { panic!("{cloud}") };
         put(&bucket, Condition::Matches(version)).await;
         assert!(seen.lock()[1].contains(header), "{:?}", seen.lock());
     }
@@ -214,6 +214,39 @@ async fn a_read_that_bypasses_caches_has_a_url_of_its_own() {
         let urls: Vec<_> =
             seen.lock().iter().map(|it| it.lines().next().unwrap().to_owned()).collect();
         assert!(!urls[0].contains('?') && urls[1].contains('?') && urls[1] != urls[2], "{urls:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_304_shows_an_object_unchanged_only_if_it_names_the_version() {
+    let has = async |bucket: &CloudBucket, version: &str| {
+        bucket.has_version(Runtime::Log, "key", &Version(version.into())).await.ok()
+    };
+    let named = always("s3://b", 304, "").await;
+    assert_eq!([has(&named, "\"tag\"").await, has(&named, "\"older\"").await], [Some(true), None]);
+    let bare = |_: &str| "HTTP/1.1 304 X\r\nconnection: close\r\n\r\n".to_owned();
+    assert_eq!(has(&serving("s3://b", bare).await.0, "\"tag\"").await, None);
+}
+
+/// The cache ignores `Cache-Control`, and still has the version that is asked about.
+#[tokio::test]
+async fn a_version_is_never_asked_for_by_a_url_that_a_cache_may_know() {
+    for (cloud, version) in CLOUDS.into_iter().zip(["\"tag\"", "42", "\"tag\""]) {
+        let version = Version(version.into());
+        let found = || reply(206, "content-range: bytes 0-0/9\r\n", "x");
+        let (bucket, seen) = serving(cloud, move |_| found()).await;
+        for _ in 0..2 {
+            assert!(bucket.has_version(Runtime::Log, "key", &version).await.unwrap(), "{cloud}");
+        }
+        let urls = Vec::from_iter(seen.lock().iter().map(|it| it.lines().next().map(String::from)));
+        assert_ne!(urls[0], urls[1]);
+
+        let refuses = move |request: &str| match request.contains("key?") {
+            true => reply(501, "", &error("NotImplemented")),
+            false => found(),
+        };
+        let (bucket, _) = serving(cloud, refuses).await;
+        assert!(bucket.has_version(Runtime::Log, "key", &version).await.is_err(), "{cloud}");
     }
 }
 

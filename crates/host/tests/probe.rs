@@ -61,7 +61,7 @@ impl Store {
         }
         let version = Version(format!("{bytes:?}"));
         state.objects.insert(key.to_owned(), Object::undated(bytes, version.clone()));
-        Put::Won(version)
+        Put::Won(version, None)
     }
 }
 

@@ -80,10 +80,10 @@ impl WireValue<'_> {
     fn read(self) -> Result<Value, &'static str> {
         match self.kind {
             Kind::Null => Ok(Value::Null),
-            Kind::Integer if let Some(Ok(integer)) = unescaped(self.value).map(str::parse) => {
+            Kind::Integer if let Some(Ok(integer)) = unquoted(self.value).map(str::parse) => {
                 Ok(Value::Integer(integer))
             }
-            Kind::Text if let Some(text) = unescaped(self.value) => Ok(Value::Text(text.into())),
+            Kind::Text if let Some(text) = plain_text(self.value) => Ok(Value::Text(text)),
             Kind::Integer => match text(self.value) {
                 Some(Value::Text(digits)) => {
                     digits.parse().map(Value::Integer).or(Err("an integer must fit in 64 bits"))
@@ -102,10 +102,29 @@ impl WireValue<'_> {
     }
 }
 
-/// What is between a string's quotes, if it has no escape and so needs no second reading.
-fn unescaped(json: &str) -> Option<&str> {
-    let text = json.strip_prefix('"')?.strip_suffix('"')?;
-    memchr::memchr(b'\\', text.as_bytes()).is_none().then_some(text)
+fn unquoted(json: &str) -> Option<&str> {
+    json.strip_prefix('"')?.strip_suffix('"')
+}
+
+/// The text of a string that has no `\u`. Serde has checked the rest, and would read it more slowly.
+fn plain_text(json: &str) -> Option<String> {
+    let escaped = unquoted(json)?;
+    let (mut text, mut copied) = (String::with_capacity(escaped.len()), 0);
+    for at in memchr::memchr_iter(b'\\', escaped.as_bytes()) {
+        // It is the second of a pair.
+        let Some(before) = escaped.get(copied..at) else { continue };
+        text.push_str(before);
+        text.push(match escaped.as_bytes().get(at + 1)? {
+            same @ (b'"' | b'\\' | b'/') => char::from(*same),
+            b'n' => '\n',
+            b't' => '\t',
+            b'r' => '\r',
+            _ => return None,
+        });
+        copied = at + 2;
+    }
+    text.push_str(&escaped[copied..]);
+    Some(text)
 }
 
 /// `None` unless `json` is a string.
@@ -133,5 +152,21 @@ impl Visitor<'_> for TextVisitor {
         };
         let unit = 0xd000 | u16::from(high & 0x3f) << 6 | u16::from(low & 0x3f);
         Ok(Value::Invalid(InvalidArgument::LoneSurrogate(unit)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_short_run_of_escapes_is_read_as_serde_reads_it() {
+        let pieces = ["", "n", "é", r"\\", r#"\""#, r"\/", r"\n", r"\t", r"\r", r"\b", r"\u0041"];
+        for [a, b, c] in pieces.map(|a| pieces.map(|b| pieces.map(|c| [a, b, c]))).concat().concat()
+        {
+            let string = format!(r#""{a}{b}{c}""#);
+            let read = serde_json::from_str(&format!(r#"{{"type":"text","value":{string}}}"#));
+            assert_eq!(read.ok(), serde_json::from_str(&string).map(Value::Text).ok(), "{string}");
+        }
     }
 }

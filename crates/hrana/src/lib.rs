@@ -19,7 +19,7 @@ pub use reply::{
 };
 pub use request::{
     Batch, Condition, NamedArg, Pipeline, Sql, Statement, Step, StreamRequest, glimpse_baton,
-    skim_baton, with_drops_errors, with_finite_floats,
+    with_drops_errors, with_finite_floats,
 };
 pub use unkept::{Place, StreamState, Unkept};
 pub use value::{Value, ValueRef};

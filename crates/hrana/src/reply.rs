@@ -46,6 +46,8 @@ impl Error {
 pub enum Notice {
     /// A statement failed in such a way that none which was sent behind it may run.
     Halted,
+    /// What the stream's transaction has shown holds only once its end has succeeded.
+    Provisional,
     /// From an owner of another release.
     #[serde(other)]
     Unknown,
@@ -112,6 +114,7 @@ pub struct Reply {
     notice: Option<Notice>,
     unkept: Option<Unkept>,
     is_cursor: bool,
+    has_error: bool,
     bounds: Bounds,
 }
 
@@ -127,6 +130,7 @@ impl Reply {
             notice: None,
             unkept: None,
             is_cursor,
+            has_error: false,
             bounds: Bounds { max_bytes, finite_floats: false },
         }
     }
@@ -139,6 +143,11 @@ impl Reply {
     /// So far. Errors are added even to a reply that is over its limit.
     pub fn bytes(&self) -> usize {
         self.out.len()
+    }
+
+    /// Whether any request or step has failed so far.
+    pub fn has_error(&self) -> bool {
+        self.has_error
     }
 
     /// Answers a request whose response is only its `kind`, such as `close`.
@@ -191,15 +200,18 @@ impl Reply {
     }
 
     pub fn batch(&mut self, run: impl FnOnce(&mut BatchReply<'_>)) {
-        let (is_cursor, bounds) = (self.is_cursor, self.bounds);
+        let (is_cursor, bounds, mut has_error) = (self.is_cursor, self.bounds, false);
         let write_steps = |out: &mut Vec<u8>| {
             let errors = Vec::new();
-            let mut batch = BatchReply { out, errors, error_bytes: 0, step: 0, is_cursor, bounds };
+            let mut batch =
+                BatchReply { out, errors, error_bytes: 0, step: 0, is_cursor, has_error, bounds };
             run(&mut batch);
+            has_error = batch.has_error;
             batch.errors
         };
         if is_cursor {
             write_steps(&mut self.out);
+            self.has_error |= has_error;
             return;
         }
         self.respond("batch", |out| {
@@ -216,10 +228,12 @@ impl Reply {
             out.extend(b"]}");
             Ok(())
         });
+        self.has_error |= has_error;
     }
 
+    /// Only the first is kept.
     pub fn add_notice(&mut self, notice: Notice) {
-        self.notice = Some(notice);
+        self.notice.get_or_insert(notice);
     }
 
     pub fn add_unkept(&mut self, unkept: Option<Unkept>) {
@@ -265,6 +279,7 @@ impl Reply {
         match fields(out) {
             Ok(()) => out.push(b'}'),
             Err(error) => {
+                self.has_error = true;
                 take_back(out, start);
                 out.extend(br#"{"type":"error","error":"#);
                 error.write(out);
@@ -282,6 +297,7 @@ pub struct BatchReply<'a> {
     error_bytes: usize,
     step: usize,
     is_cursor: bool,
+    has_error: bool,
     bounds: Bounds,
 }
 
@@ -297,6 +313,7 @@ impl BatchReply<'_> {
         let outcome = Rows { out: self.out, cursor_step, bounds: self.bounds }.fill(run);
         let succeeded = outcome.is_ok();
         if !succeeded {
+            self.has_error = true;
             take_back(self.out, start);
             self.write_no_result(outcome.as_ref().err());
         }

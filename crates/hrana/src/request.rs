@@ -88,24 +88,7 @@ fn with_ending(body: Bytes, ending: &[u8]) -> Bytes {
     }
 }
 
-/// A body's baton, for a node that only passes the request on.
-pub fn skim_baton(body: &[u8]) -> Option<&str> {
-    #[derive(Deserialize)]
-    struct Skimmed<'a> {
-        baton: Option<&'a str>,
-    }
-    // Most requests have none, and an overloaded node skims thousands for each that it runs.
-    if body.starts_with(br#"{"baton":null"#) || memchr::memmem::find(body, b"baton").is_none() {
-        return None;
-    }
-    // The error would quote all of it.
-    if body.trim_ascii_start().starts_with(b"\"") {
-        return None;
-    }
-    serde_json::from_slice::<Skimmed<'_>>(body).ok()?.baton
-}
-
-/// The same for a body that is too large to parse, or of which only the `beginning` has come.
+/// A body's baton, for a node that only passes the request on, or has only the `beginning` of it.
 /// It takes the first field of that name, at any depth.
 pub fn glimpse_baton(beginning: &[u8]) -> Option<&str> {
     const NAME: &[u8] = br#""baton""#;

@@ -191,3 +191,39 @@ fn streams_requests_and_stored_sql_are_bounded() {
     }
     assert!(!session.has_room());
 }
+
+#[test]
+fn the_close_of_a_provisional_transaction_succeeds_only_if_its_owner_says_so() {
+    let closed = |result| Ok(json!({"baton": null, "results": [result]}).to_string().into());
+    for (outcome, told) in [
+        (closed(json!({"type": "ok", "response": {"type": "close"}})), "close_stream"),
+        (closed(json!({"type": "error", "error": {}})), "TRANSACTION_LOST"),
+        (Err(Refusal::new("RETRY", "")), "TRANSACTION_LOST"),
+    ] {
+        let mut session = session();
+        execute(&mut session, "BEGIN IMMEDIATE");
+        let call = session.poll_call().unwrap();
+        let results = [json!({"type": "ok", "response": {"type": "execute"}})];
+        let begun = json!({"baton": "held", "notice": "provisional", "results": results});
+        session.handle_outcome(call.stream, Ok(begun.to_string().into()), |_| true);
+        send(&mut session, json!({"type": "close_stream", "stream_id": 0})).unwrap();
+        let call = session.poll_call().unwrap();
+        assert_eq!(answers(&mut session), ["execute"]);
+        session.handle_outcome(call.stream, outcome, |_| false);
+        assert!(session.poll_call().is_none());
+        assert_eq!(answers(&mut session), [told]);
+    }
+}
+
+#[test]
+fn the_close_of_a_provisional_transaction_fails_even_after_a_statement_has_told_of_its_loss() {
+    let mut session = session();
+    execute(&mut session, "SELECT 1");
+    let call = session.poll_call().unwrap();
+    let results = [json!({"type": "error", "error": {"code": "TRANSACTION_LOST"}})];
+    let lost = json!({"baton": "lost", "notice": "provisional", "results": results});
+    session.handle_outcome(call.stream, Ok(lost.to_string().into()), |_| false);
+    send(&mut session, json!({"type": "close_stream", "stream_id": 0})).unwrap();
+    assert!(session.poll_call().is_none());
+    assert_eq!(answers(&mut session), ["TRANSACTION_LOST"; 2]);
+}

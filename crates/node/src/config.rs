@@ -6,19 +6,56 @@ use roost_format::{Format, Ring};
 use roost_protocol::archiving::ArchiveLimits;
 use roost_protocol::packs::PackLimits;
 use roost_protocol::retention::Retention;
-use roost_protocol::scheduler::tuning;
 use serde::{Deserialize, Serialize};
 
 /// How an owner makes sure, before it answers from its memory, that it has not been replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReadMode {
     /// By its read lease and a peer's word. A pause that its clock has not counted can defeat both.
     Quick,
     /// By the landing of a log segment that it sent after the request arrived. No clock is trusted.
-    /// A transaction needs that once, for the request that takes its snapshot.
+    /// A transaction needs that once, for its snapshot.
     Witnessed,
     /// The same, for every request.
     Strict,
+    /// As `Quick`, and a transaction that has the write lock waits only at its end. Only format 5 has it, since
+    /// an earlier release would let such a transaction be rolled back after it was lost.
+    Provisional,
+}
+
+impl ReadMode {
+    pub(crate) fn trusts_a_clock(self) -> bool {
+        matches!(self, Self::Quick | Self::Provisional)
+    }
+}
+
+/// Where a fleet's objects are.
+#[derive(Clone, Debug, Default)]
+pub struct Address {
+    /// Its bucket and prefix.
+    pub location: String,
+    /// Whatever else chooses the store, such as an endpoint or an account.
+    pub store: String,
+}
+
+/// When a term lists its databases in a [will](roost_format::Will), and what their heirs do. See journal/wills.md.
+#[derive(Clone, Copy, Debug)]
+pub struct WillLimits {
+    /// A term makes a will if its share of the bucket's writes would take longer than this to claim its databases.
+    pub from: Duration,
+    /// It adds to its will so often, and only records that have not changed for as long.
+    pub every: Duration,
+    /// An heir writes a database's record so long after inheriting it, when the failover should be over.
+    pub swap_after: Duration,
+    /// A successor reads a will's sheets once it has read so many of its term's records, which cost about as much.
+    pub sheets_after: usize,
+}
+
+impl Default for WillLimits {
+    fn default() -> Self {
+        let [from, every, swap_after] = [3, 5, 15].map(Duration::from_secs);
+        Self { from, every, swap_after, sheets_after: 16 }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -29,6 +66,8 @@ pub struct Config {
     pub address: String,
     /// Nodes of one zone may all fail at once.
     pub zone: Option<String>,
+    /// Where this node finds the bucket. With `None` a copy of it passes for the original, as a folder of `roost dev` may.
+    pub bucket_address: Option<Address>,
     /// The latest format that this node serves, and that of a fleet which it creates.
     pub format: Format,
     pub lease: Duration,
@@ -49,6 +88,8 @@ pub struct Config {
     pub slice_bytes: usize,
     /// A larger layer is stored as several objects, and no database's record is as large.
     pub part_bytes: u32,
+    /// A head of the catalogue or the index moves its recent entries to a run once it has so many.
+    pub catalogue_spill_at: usize,
     /// A claim borrows a dead term's commits if they are so many bytes, and it took so long to read them.
     pub borrow_from: (usize, Duration),
     /// A layer gets a key table if its replies are so many bytes in all, and so many for each key.
@@ -64,6 +105,7 @@ pub struct Config {
     pub has_keys: bool,
     pub max_token_life: Option<Duration>,
     pub archives: ArchiveLimits,
+    pub wills: WillLimits,
     /// A database that nobody has used for this long is put to sleep.
     pub sleep_after: Duration,
     /// Whether this node passes databases on when it has more load than its peers.
@@ -83,6 +125,7 @@ impl Config {
             name: name.into(),
             address: address.into(),
             zone: None,
+            bucket_address: None,
             format: Format::RELEASED,
             lease: Duration::from_secs(10),
             reads: ReadMode::Witnessed,
@@ -95,6 +138,7 @@ impl Config {
             disk_growth_bytes: 0,
             slice_bytes: 16 << 20,
             part_bytes: roost_format::PART_BYTES,
+            catalogue_spill_at: roost_format::table::SPILL_AT,
             borrow_from: (1 << 20, Duration::from_secs(2)),
             key_table_from: (256 << 10, 128),
             bucket_writes_per_s: 3500.0,
@@ -104,6 +148,7 @@ impl Config {
             has_keys: false,
             max_token_life: None,
             archives: ArchiveLimits::default(),
+            wills: WillLimits::default(),
             sleep_after: Duration::from_secs(60),
             rebalance: true,
             patience: Duration::from_secs(20),
@@ -119,7 +164,7 @@ impl Config {
 
     /// What is left to charge to tenants.
     pub(crate) fn ledger_bytes(&self) -> usize {
-        tuning::memory::ledger_bytes(
+        roost_memory::tuning::ledger_bytes(
             self.memory_bytes,
             self.page_cache_bytes() + self.block_cache_bytes(),
         )

@@ -1,14 +1,15 @@
 //! What clients ask of a node, and the ways in which that can end.
 
 use bytes::Bytes;
-use roost_engine::Caller;
+use roost_engine::{BadRequest, Caller};
 use roost_format::{
-    ArchiveId, Damage, DatabaseName, DatabaseRecord, Epoch, History, IdempotencyRecord, Moment,
-    Point, RequestKey, Tenant, Timestamp, TxId,
+    ArchiveId, Damage, DatabaseName, DatabaseRecord, Epoch, Fence, History, IdempotencyRecord,
+    LeaseName, MAX_LEASES, Moment, Point, RequestKey, Tenant, Timestamp, TxId,
 };
 use roost_hrana::Endpoint;
+use roost_memory::{Cause, OverShare};
+use roost_protocol::leases::{Leasing, Refusal};
 use roost_protocol::rules::StorageQuota;
-use roost_protocol::scheduler::memory::{Cause, OverShare};
 use serde::{Deserialize, Serialize};
 
 pub use crate::config::ReadMode;
@@ -28,13 +29,16 @@ pub struct Request {
     pub idempotency_key: Option<String>,
     /// `None` leaves it to the node that takes the request.
     pub read: Option<ReadMode>,
+    pub leasing: Option<Box<Leasing>>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Response {
     pub body: Bytes,
-    /// The last transaction that the request made or saw. `None` if its owner is of an earlier build.
+    /// The last transaction that the request made or saw. `None` if its transaction was lost.
     pub txid: Option<TxId>,
+    /// That of the lease which the request took, renewed or released.
+    pub fence: Option<Box<Fence>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +50,6 @@ pub struct Description {
     pub size_bytes: u64,
     /// Otherwise it has never been used, or is deleted.
     pub(crate) exists: bool,
-    /// An owner of an earlier build leaves it out.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub(crate) extent: Option<Extent>,
 }
 
@@ -108,9 +110,17 @@ impl Failure {
     pub const DATABASE_EXISTS: &str = "DATABASE_EXISTS";
     pub const REPLY_DELETED: &str = "REPLY_DELETED";
     pub const HISTORY_EXPIRED: &str = "HISTORY_EXPIRED";
+    pub const CURSOR_EXPIRED: &str = "CURSOR_EXPIRED";
     pub const IN_THE_FUTURE: &str = "IN_THE_FUTURE";
     pub const NO_HISTORY: &str = "NO_HISTORY";
     pub const KEYS_LOST: &str = "KEYS_LOST";
+    pub const LEASE_HELD: &str = "LEASE_HELD";
+    pub const FENCED: &str = "FENCED";
+    pub const TOO_MANY_LEASES: &str = "TOO_MANY_LEASES";
+    pub const FORBIDDEN: &str = "FORBIDDEN";
+    pub const CANCELLED: &str = "CANCELLED";
+    pub const STEP_OF_TRANSACTION: &str = "STEP_OF_TRANSACTION";
+    pub const TOO_LATE: &str = "TOO_LATE";
     pub const FILE_TOO_LARGE: &str = "FILE_TOO_LARGE";
     pub const BODY_TOO_LARGE: &str = "BODY_TOO_LARGE";
     pub const TOO_LARGE_FOR_NODE: &str = "TOO_LARGE_FOR_NODE";
@@ -133,7 +143,61 @@ impl Failure {
             Self::DATABASE_QUOTA,
             Self::STORAGE_QUOTA,
             Self::TOO_LARGE_FOR_NODE,
+            Self::CANCELLED,
+            Self::LEASE_HELD,
+            Self::FENCED,
+            Self::TOO_MANY_LEASES,
         ])
+    }
+
+    /// A fence that has ended never holds again, so every copy is refused alike, with no record.
+    pub(crate) fn is_fenced(&self) -> bool {
+        self.has_code(&[Self::FENCED])
+    }
+
+    pub(crate) fn of_lease(leasing: &Leasing, refusal: Refusal) -> BadRequest {
+        let name = leasing.name();
+        let (code, why) = match refusal {
+            Refusal::Held(time_left) => (
+                Self::LEASE_HELD,
+                format!(
+                    "The lease {name} is held for {} ms more, unless it is renewed or released",
+                    time_left.as_millis().max(1)
+                ),
+            ),
+            Refusal::Fenced if name == LeaseName::of_timers() => (
+                Self::FENCED,
+                "This fence has ended: its timer has been changed or handed out again, or the database replaced".into(),
+            ),
+            Refusal::Fenced => (
+                Self::FENCED,
+                format!(
+                    "This fence has ended: the lease {name} has been granted again, or the database replaced. Or this is a renewal, and the lease is released"
+                ),
+            ),
+            Refusal::TooMany(lapsed) => (
+                Self::TOO_MANY_LEASES,
+                format!(
+                    "The database has {MAX_LEASES} leases that are not released, which is the most{}",
+                    lapsed.map_or(String::new(), |it| format!(
+                        ". The lease {it} has lapsed, so take that and release it"
+                    ))
+                ),
+            ),
+        };
+        let message = format!(
+            "{why}. The request changed nothing, and any transaction that it was in is rolled back."
+        );
+        BadRequest { code, message }
+    }
+
+    /// `what` is a feature that the fleet's storage format lacks.
+    pub(crate) fn needs_format_5(what: &str) -> Self {
+        let message = format!(
+            "{what} needs storage format 5, which an operator gives the fleet with `roost upgrade`. \
+            The request was not executed."
+        );
+        Self::bad_request("UPGRADE_NEEDED", message)
     }
 
     pub(crate) fn is_for_load_or_quota(&self) -> bool {
@@ -159,7 +223,12 @@ impl Failure {
     /// request may be sent again with another, and a token that is refused must write nothing.
     pub(crate) fn is_final(&self) -> bool {
         matches!(self, Self::BadRequest { .. })
-            && !self.has_code(&[Self::TOKEN_INVALID, Self::TOKEN_REVOKED, Self::TENANT_SUSPENDED])
+            && !self.has_code(&[
+                Self::TOKEN_INVALID,
+                Self::TOKEN_REVOKED,
+                Self::TENANT_SUSPENDED,
+                Self::TOO_LATE,
+            ])
     }
 
     pub(crate) fn recorded_in(record: &IdempotencyRecord) -> Option<Self> {
@@ -223,6 +292,24 @@ impl Failure {
         let message = "This Idempotency-Key was used for another request, so use a new one. But if this \
             is a repeat, and its token names no subject or tenant, send it with one of the first copy's scope.";
         Self::bad_request("IDEMPOTENCY_KEY_REUSED", message)
+    }
+
+    pub(crate) fn cancelled() -> Self {
+        let message = "This Idempotency-Key was settled before any request under it had committed anything, \
+            and none now will.";
+        Self::bad_request(Self::CANCELLED, message)
+    }
+
+    pub(crate) fn was_a_step() -> Self {
+        let message = "This Idempotency-Key's request left its writes in a transaction, so they apply only if \
+            that is committed. If you sent its COMMIT, settle the key of that.";
+        Self::bad_request(Self::STEP_OF_TRANSACTION, message)
+    }
+
+    pub(crate) fn too_late() -> Self {
+        let message = "By the clocks of the database's owner and of the bucket, Roost-Not-After has \
+            passed, so this copy of the request was not executed.";
+        Self::bad_request(Self::TOO_LATE, message)
     }
 
     pub(crate) fn reply_deleted() -> Self {
@@ -364,7 +451,7 @@ pub struct Damaged {
 }
 
 impl Damaged {
-    pub(crate) fn at(key: &str) -> impl Fn(Damage) -> Self {
+    pub fn at(key: &str) -> impl Fn(Damage) -> Self {
         move |damage| Self { key: key.to_owned(), damage }
     }
 }
@@ -382,9 +469,18 @@ impl From<Damaged> for Failure {
     }
 }
 
-impl From<roost_engine::BadRequest> for Failure {
-    fn from(bad: roost_engine::BadRequest) -> Self {
+impl From<BadRequest> for Failure {
+    fn from(bad: BadRequest) -> Self {
         Self::BadRequest { code: bad.code.to_owned(), message: bad.message }
+    }
+}
+
+impl Failure {
+    pub(crate) fn too_many_waits(refusal: OverShare) -> Self {
+        let held = refusal.tenant_bytes.div_ceil(1 << 10);
+        Self::overloaded(&format!(
+            "The node is too short of memory for one more wait of a tenant whose waits hold {held} KiB"
+        ))
     }
 }
 

@@ -72,6 +72,9 @@ pub trait Host: Send + Sync {
     /// Says how long a commit usually waits for the bucket. A host that delays work, in order to do it
     /// in batches, keeps those delays small beside that.
     fn expect_commits_to_wait(&self, _time: Duration) {}
+    /// Says that a step of a provisional transaction is passing. It waits for no bucket, and has its database's
+    /// turn, so any delay limits how many such transactions can commit. The host adds none for a moment.
+    fn hurry(&self) {}
     /// For people, and for placement by load. A host that cannot tell says zero.
     fn usage(&self) -> Usage {
         Usage::default()
@@ -168,9 +171,25 @@ pub trait Bucket: Send + Sync {
         Box::pin(async { Err(BucketError::Failed("the bucket cannot copy".into())) })
     }
 
+    /// Whether the object has this version, as of some moment during the call. Only a reply that names the
+    /// version counts, and it is asked for by a URL that no cache can have seen. Not every store allows that.
+    fn has_version(
+        &self,
+        _: Runtime,
+        _key: &str,
+        _: &Version,
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
+        Box::pin(async { Err(BucketError::Failed("the bucket cannot check a version".into())) })
+    }
+
     /// Whether the store counts a listing against its limit on reads. Most count it as a write.
     fn counts_listings_as_reads(&self) -> bool {
         false
+    }
+
+    /// False if every listing goes through all the keys under its prefix, whatever its `after` and its `limit`.
+    fn lists_in_order(&self) -> bool {
+        true
     }
 
     /// Whether the store may [drop the dots](roost_format::keys::dots) that end a key.
@@ -280,7 +299,7 @@ pub enum Condition {
 }
 
 impl Condition {
-    pub(crate) fn of(found: Option<Object>) -> Self {
+    pub fn of(found: Option<Object>) -> Self {
         found.map_or(Self::Absent, |found| Self::Matches(found.version))
     }
 
@@ -295,7 +314,8 @@ impl Condition {
 /// The four outcomes of a conditional write.
 #[derive(Clone, Debug)]
 pub enum Put {
-    Won(Version),
+    /// With the date on the reply, if it has one. A proxy may have put its own there.
+    Won(Version, Option<Duration>),
     /// The condition did not hold, perhaps because an earlier copy of this same write had landed.
     Lost,
     /// Not applied, and it never will be: a 409, a 503, or no connection.

@@ -1,17 +1,19 @@
-//! Keeps the modules of `node` and of `api` in the order that each one's `lib.rs` draws.
+//! Keeps the modules of `node`, `engine` and `api` in the order that each one's `lib.rs` draws.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
-const LAYERS: [&str; 18] = [
+const LAYERS: [&str; 20] = [
     "world",
     "config",
     "request",
     "runtime",
     "storage",
     "cluster",
+    "settings",
+    "policy",
     "wal",
     "replies",
     "timeline",
@@ -20,10 +22,36 @@ const LAYERS: [&str; 18] = [
     "database",
     "failover",
     "frontend",
+    "transfers",
     "inspector",
-    "conversion",
-    "backup",
+    "toolkit",
     "server",
+];
+
+/// Those of `engine`, from the bottom up.
+const ENGINE: [&str; 22] = [
+    "outside",
+    "error",
+    "limits",
+    "caller",
+    "registry",
+    "allowance",
+    "common",
+    "fiber",
+    "pages",
+    "blame",
+    "context",
+    "vfs",
+    "functions",
+    "sql",
+    "request",
+    "state",
+    "timers",
+    "stream",
+    "database",
+    "engine",
+    "import",
+    "export",
 ];
 
 /// Those of `api`, from the bottom up.
@@ -52,6 +80,7 @@ fn named_after<'a>(prefix: &'a str, source: &'a str) -> impl Iterator<Item = &'a
 #[test]
 fn no_layer_uses_one_above_it() {
     assert_order("node", &LAYERS, |own, used| used <= own);
+    assert_order("engine", &ENGINE, |own, used| used <= own);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::Instant;
 
 /// A layer wastes half of this, and one page in twenty lies in two slots.
 const SLOT_BYTES: u64 = 32 << 10;
-const ONE_READ: Duration = Duration::from_millis(50);
+const ONE_READ: Duration = Duration::from_millis(10);
 const HALF_LIFE: Duration = Duration::from_secs(60);
 /// Layers that are about equally useful must not push each other out.
 const ADVANTAGE: f64 = 2.0;

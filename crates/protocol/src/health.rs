@@ -11,7 +11,15 @@
 //! Both send a request again until it lands, so errors, losses, throttling and a slow route all come
 //! down to time, and the node is judged by [its time beside the peer's](Rules::time_allowed). Trouble
 //! that both share slows both, and so neither convicts the node nor hides a fault of its own.
-//! Overload and slow SQL do not slow a sprint at all.
+//! Slow SQL does not slow a sprint at all.
+//!
+//! A full link or a starved machine does, and the peer runs its sprint without that load. So a node that is
+//! *strained* by its own work is held to [laxer rules](Rules::UNDER_LOAD). That is only while some of its
+//! writes are still on time: a queue comes and goes, whereas a slow route delays every request.
+//!
+//! A route through a machine that is full behaves as a queue too, and leaves the node a backlog that looks
+//! like strain. So the excuse *lapses* once the node has been behind for longer than a burst of work lasts.
+//! It is renewed only if its peers are strained too, since they could not then carry its databases.
 //!
 //! One race may be luck, so [`Health`] adds them up in a cumulative sum (Page's CUSUM test).
 
@@ -22,7 +30,7 @@ use crate::Instant;
 
 /// A request that takes longer than this and the time of its bytes is overdue. A wake is three round
 /// trips, so on a slower route its client gives up before it ends. That starts a race, and decides none.
-const ALLOWED: Duration = Duration::from_secs(1);
+pub const ALLOWED: Duration = Duration::from_secs(1);
 /// A process that does not run for longer than this has been paused. It is less than a read lease.
 pub const PAUSE: Duration = Duration::from_millis(1500);
 /// Where a single answer decides, as it does on a join or a pause, this many peers are asked. Faults
@@ -60,6 +68,15 @@ const RESTS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs
 const SHARED_ROUND: (Duration, Duration) = (Duration::from_millis(12), Duration::from_secs(4));
 /// Luck seldom loses so many tries of a node's while it lets a whole sprint of the peer's through.
 const TRIES_OF_A_SHUTOUT: u32 = 4;
+/// A route that turns slow under a strained node is found out this much later.
+const QUEUES_DRAIN_WITHIN: Duration = Duration::from_secs(5);
+/// A herd of claims is over in 20 s, and a link that only just carries its node's commits can be behind for as long.
+const STRAIN_EXCUSES: Duration = Duration::from_secs(40);
+/// So many peers are asked whether they are strained too. It takes over a quarter of them, so that two nodes
+/// which share one slow route do not excuse each other.
+pub const PEERS_ASKED_OF_STRAIN: usize = 8;
+/// They are asked this long before the excuse would lapse, and then this often.
+pub const STRAIN_SURVEY: Duration = Duration::from_secs(2);
 const LIMIT: u32 = 10;
 /// A pause counts as the rounds that it has cost, but one alone never reaches the limit.
 const PAUSE_WEIGHT: u32 = 6;
@@ -94,6 +111,9 @@ pub struct Rules {
 
 impl Rules {
     pub const TO_STAY: Self = Self { head_start: ALLOWED, margin: 2.0 };
+    /// For a node whose own work is in its way, which a failover would only add to. A node whose requests land in
+    /// this time still serves, and one whose requests do not is still replaced within 20 s.
+    pub const UNDER_LOAD: Self = Self { head_start: Duration::from_secs(3), margin: 2.0 };
     /// Stricter (hysteresis). A node whose route only just kept up would take databases, and at the first
     /// change for the worse cost them a failover.
     pub const TO_JOIN: Self = Self { head_start: Duration::from_millis(500), margin: 1.5 };
@@ -150,6 +170,11 @@ pub struct Health {
     is_unwell: bool,
     shared_at: Option<Instant>,
     lost_at: Option<Instant>,
+    strained_at: Option<Instant>,
+    overdue_at: Option<Instant>,
+    /// The time for which work has kept falling overdue under strain, less that for which none has.
+    behind_for: Duration,
+    surveyed_at: Option<Instant>,
     /// When the latest rest from heavy sprints began, and how long it lasts.
     rest: Option<(Instant, Duration)>,
 }
@@ -173,6 +198,55 @@ impl Health {
         if round.is_lost() || round == Round::Passed {
             self.rest = None;
         }
+    }
+
+    /// The node's link or its threads are full of its own work.
+    pub fn handle_strain(&mut self, now: Instant) {
+        self.strained_at = Some(now);
+    }
+
+    /// Near a limit queues come and go, so this outlasts them.
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.strained_at.is_some_and(|at| now - at < ROUND_COUNTS_FOR)
+    }
+
+    /// For each [`ROUND`] in which the node holds a term, with or without work that `is_overdue`. A rest from its load
+    /// proves nothing, so a node that rejoins with the same route has no new excuse.
+    pub fn handle_tick(&mut self, is_overdue: bool, now: Instant) {
+        if is_overdue {
+            self.overdue_at = Some(now);
+        }
+        if self.overdue_at.is_none_or(|at| now - at >= QUEUES_DRAIN_WITHIN) {
+            self.behind_for = self.behind_for.saturating_sub(ROUND);
+        } else if self.is_strained(now) {
+            self.behind_for = STRAIN_EXCUSES.min(self.behind_for + ROUND);
+        }
+    }
+
+    /// True when peers should be asked whether they are strained too, for [`Self::handle_survey`].
+    pub fn poll_survey(&mut self, now: Instant) -> bool {
+        let is_due = self.behind_for + STRAIN_SURVEY >= STRAIN_EXCUSES
+            && self.is_strained(now)
+            && self.surveyed_at.is_none_or(|at| now - at >= STRAIN_SURVEY);
+        if is_due {
+            self.surveyed_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Of the peers that were `asked`, so many are `strained` or did not answer.
+    pub fn handle_survey(&mut self, strained: usize, asked: usize) {
+        if strained * 4 > asked {
+            self.behind_for = self.behind_for.min(STRAIN_EXCUSES / 2);
+        }
+    }
+
+    /// Strain excuses slowness, and never a request that `has_failed`. `last_on_time` is when a write last landed
+    /// without having been overdue.
+    pub fn rules_to_stay(&self, has_failed: bool, last_on_time: Instant, now: Instant) -> Rules {
+        let is_queueing = self.is_strained(now) && now - last_on_time < QUEUES_DRAIN_WITHIN;
+        let has_lapsed = self.behind_for + STRAIN_SURVEY / 2 >= STRAIN_EXCUSES;
+        if is_queueing && !has_lapsed && !has_failed { Rules::UNDER_LOAD } else { Rules::TO_STAY }
     }
 
     /// For the end of a race whose sprint uploaded `bytes`. If the link is full for everyone, heavy
@@ -293,6 +367,26 @@ mod tests {
         for percent in [10, 30, 50, 70, 90, 100] {
             assert_eq!(convicted_at(percent, percent, 20_000), None, "{percent}%");
         }
+    }
+
+    #[test]
+    fn strain_excuses_a_node_that_stays_behind_only_while_its_peers_are_strained_too() {
+        let excused_for = |strained_peers, overdue_every| {
+            let mut health = Health::default();
+            let lapse = (0..2_000).find(|&tick| {
+                let now = Instant::default() + ROUND * tick;
+                health.handle_strain(now);
+                health.handle_tick(tick % overdue_every == 0, now);
+                if health.poll_survey(now) {
+                    health.handle_survey(strained_peers, PEERS_ASKED_OF_STRAIN);
+                }
+                assert_eq!(health.rules_to_stay(true, now, now).head_start, ALLOWED);
+                health.rules_to_stay(false, now, now).head_start == ALLOWED
+            });
+            lapse.map(|ticks| (ROUND * ticks).as_secs())
+        };
+        assert_eq!([excused_for(0, 1), excused_for(2, 16)], [Some(38); 2]);
+        assert_eq!([excused_for(3, 1), excused_for(0, 40)], [None; 2]);
     }
 
     #[test]

@@ -35,6 +35,8 @@ impl Price {
     pub const OF_BYTES_FOR_A_TARGET: Self = Self(0.002);
     /// A request that is made only for a copy is billed, and takes a token from other work.
     pub const OF_A_REQUEST: Self = Self(0.08);
+    /// The same for a read, which costs a twelfth as much.
+    pub const OF_A_READ: Self = Self(Self::OF_A_REQUEST.0 / 12.0);
 }
 
 /// The latest requests of one kind.

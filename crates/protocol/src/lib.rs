@@ -1,5 +1,6 @@
 //! Roost's decisions, as small state machines. No I/O, no clock and no randomness: time is an argument.
 
+pub mod agenda;
 pub mod archiving;
 pub mod breaker;
 pub mod custody;
@@ -10,6 +11,8 @@ pub mod health;
 pub mod hedging;
 pub mod idempotency;
 pub mod intake;
+pub mod leases;
+pub mod lineage;
 pub mod log;
 pub mod maintenance;
 pub mod mending;
@@ -19,6 +22,7 @@ pub mod ownership;
 pub mod packs;
 pub mod padding;
 pub mod pauses;
+pub mod peeks;
 pub mod peer_clock;
 pub mod placement;
 pub mod progress;
@@ -34,10 +38,12 @@ pub mod scheduler;
 pub mod seal;
 pub mod seal_progress;
 pub mod shares;
+pub mod sides;
 pub mod store_clock;
 pub mod strain;
 pub mod suspicion;
 mod time;
+pub mod timers;
 pub mod vetting;
 
 pub use time::Instant;

@@ -20,6 +20,7 @@ use roost_format::{DatabaseName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
 use self::beat::Beat;
+pub use self::beat::Waited;
 pub use self::pace::SLOWEST_GAP;
 use self::pace::{Pace, USUAL_GAP};
 use crate::Instant;
@@ -76,6 +77,8 @@ pub struct Log<T> {
     ring: Ring,
     /// The published watermark, and when it was last published.
     watermark: (Slot, Instant),
+    /// See [`Self::stop_before`].
+    unfilled: Option<Slot>,
     /// The latest slots that were the first to land some record.
     witnessed: VecDeque<Slot>,
     /// In order of appending.
@@ -112,6 +115,7 @@ struct Pending<T> {
     sequence: u64,
     record: LogRecord,
     tag: T,
+    waited: Waited,
     sends: u32,
     /// How many of those have not failed.
     live_sends: u32,
@@ -156,6 +160,7 @@ impl<T> Log<T> {
         Self {
             ring,
             watermark: (Slot(0), now),
+            unfilled: None,
             witnessed: VecDeque::new(),
             pending: Vec::new(),
             next_sequence: 0,
@@ -178,6 +183,11 @@ impl<T> Log<T> {
         }
     }
 
+    /// The slots before `first` count as landed and packed, but give no read lease.
+    pub fn beginning_at(self, first: Slot) -> Self {
+        Self { watermark: (first, self.watermark.1), next_slot: first, landed_to: first, ..self }
+    }
+
     /// Has the log make the fewest writes with which 99 commits in 100 take no longer than `target`.
     pub fn aiming_at(self, target: Option<Duration>) -> Self {
         Self { pace: Pace::new(target), ..self }
@@ -194,6 +204,7 @@ impl<T> Log<T> {
             sequence: self.next_sequence,
             record,
             tag,
+            waited: Waited::Nothing,
             sends: 0,
             live_sends: 0,
             first_sent: None,
@@ -205,9 +216,10 @@ impl<T> Log<T> {
         self.pace.count_commit();
     }
 
-    /// Notes when a record was appended, for the [`beat`]. True if the log should be polled again at once.
-    pub fn handle_arrival(&mut self, now: Instant, is_late: bool) -> bool {
-        self.beat.handle_commit(now, is_late)
+    /// Tells the [`beat`] of the record that has just been appended. True if the log should be polled again at once.
+    pub fn handle_arrival(&mut self, now: Instant, waited: Waited) -> bool {
+        self.pending.last_mut().expect("it has just been appended").waited = waited;
+        self.beat.handle_commit(now, waited)
     }
 
     /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
@@ -257,7 +269,7 @@ impl<T> Log<T> {
         if self.pending.is_empty() && !is_wanted {
             return Step::Idle(heartbeat);
         }
-        let due = self.beat.due(gap, self.pending.len(), now);
+        let due = self.beat.due(gap, self.pending.iter().map(|it| it.waited.weight()).sum(), now);
         let next_beat = after(self.last_sent, due.after.max(caution));
         if now < next_beat {
             let next_look = after(self.last_sent, due.soonest).max(now + due.holds_for);
@@ -328,14 +340,28 @@ impl<T> Log<T> {
         }
     }
 
+    /// For a young log, whose published record vouches for the placeholders of the slots before this one only.
+    pub fn stop_before(&mut self, unfilled: Option<Slot>, now: Instant) {
+        (self.unfilled, self.watermark.1) = (unfilled, now);
+    }
+
     /// Takes note of how the bucket has been doing lately.
     pub fn set_link(&mut self, link: LinkState) {
         self.link = link;
     }
 
-    /// The slots that may be used before the watermark has to move.
+    /// The slots that may be used before the term's record has to be written again.
     pub fn room(&self) -> u64 {
-        self.ring.end(self.watermark.0).0 - self.next_slot.0
+        let end = self.ring.end(self.watermark.0);
+        self.unfilled.map_or(end, |unfilled| unfilled.min(end)).0 - self.next_slot.0
+    }
+
+    /// The last slot that the log may use as things stand, unless it has. Every seal takes it, and this
+    /// log is the least likely to do so while a [peek](crate::peeks) at it is on its way.
+    pub fn last_usable_slot(&self) -> Option<Slot> {
+        let window = WINDOW + u64::from(broken!(APeekLooksPastTheWindow));
+        let end = (self.landed_to.0 + window).min(self.next_slot.0 + self.room());
+        (end > self.next_slot.0).then(|| Slot(end - 1))
     }
 
     /// Whether a third of the ring has landed since `cut`, where the last pack ended. A watermark is then
@@ -420,7 +446,7 @@ impl<T> Log<T> {
         let unanswered = self.last_sent.zip(oldest).map_or(Duration::ZERO, |(last, it)| last - it);
         // A watermark that is late may be as late again, and the slots that are left must last.
         let (room, (_, published)) = (self.room(), self.watermark);
-        let is_short = room < self.ring.cells() / 2;
+        let is_short = room < self.unfilled.map_or(self.ring.cells() / 2, |_| WINDOW);
         let rationed =
             if is_short { (now - published) / room.max(1) as u32 } else { Duration::ZERO };
         rationed.max(unanswered / SEGMENTS_IN_FLIGHT)

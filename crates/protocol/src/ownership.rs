@@ -18,7 +18,7 @@ use roost_format::{DatabaseRecord, LayerId, LayerRef, PartId, TermId};
 
 /// Makes `record` the first of a new epoch, for a claim or a sweep.
 pub fn begin_epoch(record: &mut DatabaseRecord) {
-    record.life.iter_mut().for_each(|life| life.announces_deletion = false);
+    record.life.announces_deletion = false;
     (record.epoch, record.revision) =
         if broken!(ReusedEpoch) && record.owner.is_some() && record.revision > 0 {
             (record.epoch, record.revision + 1)

@@ -137,6 +137,22 @@ impl Placement {
         self.databases.get(name).copied().into_iter().chain(by_range).find(|&home| home != node)
     }
 
+    /// The home of a [range](range_of)'s names, but for those that have their own, if it were not for one node.
+    pub fn home_of_range(&self, range: u16, without: Option<usize>) -> Option<usize> {
+        let Range { home, next, .. } = self.numbered(u64::from(range) % RANGES)?;
+        [Some(home), next].into_iter().flatten().map(usize::from).find(|&it| Some(it) != without)
+    }
+
+    /// The home that `name` would have if only some of the nodes were here.
+    pub fn home_among(
+        &self,
+        name: &DatabaseName,
+        is_here: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let usual = self.home(name).filter(|&home| is_here(home));
+        usual.or_else(|| Some(self.best(range_of(name).into(), |it| is_here(it.into()))?.1.into()))
+    }
+
     /// The shard that `name` would move with. `None` if it has a home of its own.
     pub fn shard(&self, name: &DatabaseName) -> Option<Unit> {
         let range = self.range(name).filter(|_| !self.databases.contains_key(name))?;
@@ -151,10 +167,13 @@ impl Placement {
     }
 
     fn range(&self, name: &DatabaseName) -> Option<Range> {
-        let range = name.spread() % RANGES;
+        self.numbered(range_of(name).into())
+    }
+
+    fn numbered(&self, range: u64) -> Option<Range> {
         let work_out = || {
-            let (shard_of, home) = self.best(range, None).expect("there is a node");
-            Range { home, shard_of, next: self.best(range, Some(home)).map(|(_, next)| next) }
+            let (shard_of, home) = self.best(range, |_| true).expect("there is a node");
+            Range { home, shard_of, next: self.best(range, |it| it != home).map(|(_, next)| next) }
         };
         (self.nodes > 0).then(|| *self.ranges[range as usize].get_or_init(work_out))
     }
@@ -163,8 +182,8 @@ impl Placement {
     ///
     /// Each choice is the candidate that ranks highest outside the zones of those before it, as Cassandra places
     /// replicas on racks. That order does not depend on who is away, so a node that leaves moves only its own ranges.
-    fn best(&self, range: u64, without: Option<u16>) -> Option<(u16, u16)> {
-        let is_here = |node: &u16| usize::from(*node) < self.nodes && Some(*node) != without;
+    fn best(&self, range: u64, counts: impl Fn(u16) -> bool) -> Option<(u16, u16)> {
+        let is_here = |node: &u16| usize::from(*node) < self.nodes && counts(*node);
         let offer = |(index, candidate): (u16, &Candidate)| {
             let assigned = candidate.shards[shard_number(range)].filter(is_here);
             Some((index, assigned.or(Some(index).filter(is_here))?))
@@ -192,6 +211,10 @@ impl Placement {
         }
         all().filter(|&it| offer(it).is_some()).max_by_key(score).and_then(offer)
     }
+}
+
+pub fn range_of(name: &DatabaseName) -> u16 {
+    (name.spread() % RANGES) as u16
 }
 
 fn shard_number(range: u64) -> usize {

@@ -7,7 +7,8 @@
 //!
 //! A request needs only to have *arrived* within the lease: it was concurrent with any takeover
 //! after that, and may be ordered before it. A *strict* request trusts no clock. It waits for a
-//! segment that was sent after it arrived, which cannot land in a log that was sealed by then.
+//! *witness*: a segment or a [peek](crate::peeks) that was sent after it arrived, neither of which
+//! succeeds in a log that was sealed by then.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use roost_format::Slot;
 
 use crate::Instant;
 use crate::log::{Log, READ_LEASE};
+use crate::peeks::{Peek, Peeks};
 
 /// A copy of what a [`Log`] last showed, so that a read need not wait for whoever has the log.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +26,7 @@ pub struct ReadLease {
     renewed: Option<Instant>,
     expiry: Instant,
     landed_to: Slot,
+    peeked: Peek,
     /// However early a request arrived, a node that is cut off answers nothing after this long.
     max_age: Duration,
     is_renounced: bool,
@@ -33,15 +36,17 @@ pub struct ReadLease {
 #[derive(Clone, Copy, Debug)]
 pub struct Needed {
     pub arrived: Instant,
-    /// For a strict request, the result of [`Log::want_segment`]. Otherwise zero.
+    /// For a strict request, one past the first slot that was unsent at its arrival. Otherwise zero.
     pub landed_to: Slot,
+    /// This peek or a later one will do in place of that segment.
+    pub peek: Peek,
 }
 
 impl ReadLease {
     /// `period` is the time within which a node that is cut off must stop answering (P3).
     pub fn new(period: Duration) -> Self {
-        let (expiry, max_age) = (Instant::default(), max_age(period));
-        Self { renewed: None, expiry, landed_to: Slot(0), max_age, is_renounced: false }
+        let ((expiry, peeked), max_age) = (Default::default(), max_age(period));
+        Self { renewed: None, expiry, landed_to: Slot(0), peeked, max_age, is_renounced: false }
     }
 
     /// Call it whenever a segment of `log` has landed.
@@ -50,6 +55,11 @@ impl ReadLease {
         assert!(log.landed_to() >= self.landed_to, "what has landed stays");
         (self.renewed, self.expiry) = (log.read_lease(), log.lease_expiry());
         self.landed_to = log.landed_to();
+    }
+
+    /// Call it whenever a peek has been answered. A peek gives no time, since no sealer sees it.
+    pub fn note_peeks(&mut self, peeks: &Peeks) {
+        self.peeked = peeks.confirmed();
     }
 
     /// Covers nothing ever again, which is what a seal otherwise waits to be sure of.
@@ -62,8 +72,12 @@ impl ReadLease {
         let is_in_time =
             |age| needed.arrived < self.expiry && age < self.max_age || broken!(NoReadLease);
         !self.is_renounced
-            && self.landed_to >= needed.landed_to
+            && self.has_witnessed(needed.landed_to, needed.peek)
             && self.age(now).is_some_and(is_in_time)
+    }
+
+    pub fn has_witnessed(&self, landed_to: Slot, peek: Peek) -> bool {
+        self.landed_to >= landed_to || self.peeked >= peek
     }
 
     /// Whether the log has landed lately. It is a sign of health, and allows no reply.
@@ -94,7 +108,7 @@ mod tests {
     }
 
     fn arrived(ms: u64) -> Needed {
-        Needed { arrived: at(ms), landed_to: Slot(0) }
+        Needed { arrived: at(ms), landed_to: Slot(0), peek: Peeks::default().handle_arrival() }
     }
 
     /// As after a first segment that was sent at time zero.

@@ -129,8 +129,14 @@ mod tests {
     }
 
     fn span(txid: u64, hours: u64, layers: &[u64]) -> Span {
-        let layer =
-            |&number| NewLayer::new(LayerId { epoch: Epoch(1), number }, None, vec![], vec![]);
+        let layer = |&number| {
+            NewLayer::new(
+                LayerId { epoch: Epoch(1), number },
+                roost_format::Secret([7; 32]),
+                vec![],
+                vec![],
+            )
+        };
         let layers = layers.iter().map(|number| layer(number).reference).collect();
         let unused = DatabaseRecord::unused("a".parse().unwrap());
         Span::new(&DatabaseRecord { txid: TxId(txid), layers, ..unused }, at(hours))

@@ -7,9 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_breaks::broken;
 use roost_format::bundle::{Index, Label, Run};
-use roost_format::{Damage, DatabaseName, Epoch, LogRecord, Loss, Ring, Slot, TermId, TxId};
+use roost_format::{
+    Damage, DatabaseName, DoubtedTimes, Epoch, LogRecord, Loss, Ring, Slot, TermId, Timestamp, TxId,
+};
 
 use crate::log::{READ_LEASE_OUTLASTED, WINDOW, outlasting};
+use crate::store_clock::doubts_after_a_silence;
 
 /// A log from its watermark on. Any sealer of the same term ends with the same records.
 pub struct Tail {
@@ -28,6 +31,8 @@ pub struct Tail {
     records: BTreeMap<(DatabaseName, Epoch, TxId), LogRecord>,
     /// `None` where not even the segment's index could be read.
     damaged: Vec<(Slot, Damage, Option<Run>)>,
+    /// The store's date on each segment that has been read, and whether that has a commit.
+    dates: BTreeMap<Slot, (Timestamp, bool)>,
 }
 
 impl Tail {
@@ -45,6 +50,7 @@ impl Tail {
             read_lease_ms: None,
             records: BTreeMap::new(),
             damaged: Vec::new(),
+            dates: BTreeMap::new(),
         }
     }
 
@@ -60,8 +66,16 @@ impl Tail {
 
     /// Takes note of what a slot holds for good.
     pub fn handle_content(&mut self, slot: Slot, content: &Bytes) {
+        self.handle_dated_content(slot, content, None);
+    }
+
+    /// The same, with the store's date on it.
+    pub fn handle_dated_content(&mut self, slot: Slot, content: &Bytes, date: Option<Duration>) {
         let index = Index::decode_despite_label(content);
-        if let Ok(Index { label: Label::Seal, witnessed, .. }) = &index {
+        // The seal of another round is misplaced, like that round's segment.
+        if let Ok(Index { label: Label::Seal, witnessed, .. }) = &index
+            && witnessed.iter().all(|&named| named == slot || named == slot.next())
+        {
             self.seals.insert(slot);
             // Had a segment landed there, its owner could use a window of slots past it.
             if witnessed.contains(&slot) {
@@ -80,6 +94,7 @@ impl Tail {
         };
         self.read_lease_ms = self.read_lease_ms.max(Some((slot, index.read_lease_ms)));
         self.witnessed.extend(index.witnessed);
+        self.dates.extend(date.map(|date| (slot, (date.into(), !index.runs.is_empty()))));
         let label_damage = Label::of(content).err();
         for (run, place) in index.runs {
             let clamp = |offset: u64| offset.min(content.len() as u64) as usize;
@@ -123,6 +138,25 @@ impl Tail {
     /// Otherwise the slot is known to have held a segment, and no seal there can ever make up for that.
     pub fn may_be_free(&self, loss: &Loss) -> bool {
         loss.database.is_none() && !self.has_witnessed(loss.slot)
+    }
+
+    pub fn watermark(&self) -> Slot {
+        self.watermark
+    }
+
+    /// Whether [`Self::doubted_times`] needs the date on the segment before the watermark.
+    pub fn needs_an_earlier_date(&self) -> bool {
+        self.dates.values().any(|&(_, has_commit)| has_commit) && self.last_checked().is_none()
+    }
+
+    /// The times that its commits' stamps may be on the wrong side of. The `earlier` date counts as checked,
+    /// since a watermark follows only a segment whose reply the holder has had.
+    pub fn doubted_times(&self, earlier: Option<Timestamp>) -> Option<DoubtedTimes> {
+        doubts_after_a_silence(self.last_checked().or(earlier), self.dates.values().copied())
+    }
+
+    fn last_checked(&self) -> Option<Timestamp> {
+        self.witnessed.iter().filter_map(|slot| Some(self.dates.get(slot)?.0)).max()
     }
 
     pub fn seals(&self) -> Vec<Slot> {
@@ -173,7 +207,7 @@ mod tests {
 
     fn segment(slot: u64, name: &str) -> Bytes {
         let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
-        let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
+        let commit = Commit::new(Age::default(), idempotency_record, "".into());
         let record = LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(1), &commit);
         bundle::encode(Label::Segment(TERM, Slot(slot)), [record].iter())
     }
@@ -202,6 +236,14 @@ mod tests {
     fn the_seal_stops_where_the_ring_comes_round_to_the_watermark() {
         let tail = Tail::new(TERM, Ring::of(40), Slot(100), Some(Slot(130)));
         assert_eq!(tail.open_slots(), (100..140).map(Slot).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_seal_ends_only_the_round_that_it_was_written_in() {
+        let mut tail = Tail::new(TERM, Ring::of(40), Slot(100), None);
+        tail.handle_content(Slot(100), &bundle::seal_of_free(Slot(100)));
+        tail.handle_content(Slot(101), &bundle::seal_of_free(Slot(141)));
+        assert_eq!(tail.losses(), [Loss { slot: Slot(101), database: None, version: None }]);
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub struct Share<'a> {
     pub place: &'a Range<u64>,
     /// Holds `place`, and the rest of what was laid out for the same successor.
     pub piece: Range<u64>,
+    /// All the pieces.
+    pub whole: Range<u64>,
 }
 
 impl Shares {
@@ -51,7 +53,8 @@ impl Shares {
         runs.filter(move |(run, _)| run.name == *name).map(|(run, place)| {
             let starts = &self.bounds[..self.bounds.len() - 1];
             let next = starts.partition_point(|&start| start <= place.start);
-            Share { run, place, piece: self.bounds[next - 1]..self.bounds[next] }
+            let whole = self.bounds[0]..self.bounds[starts.len()];
+            Share { run, place, piece: self.bounds[next - 1]..self.bounds[next], whole }
         })
     }
 
@@ -72,7 +75,7 @@ mod tests {
     /// The pieces that each of four successors reads, if each inherits this many databases.
     fn pieces(databases: usize) -> Vec<BTreeSet<(u64, u64)>> {
         let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
-        let commit = Commit { age: Age::default(), idempotency_record, changes: "".into() };
+        let commit = Commit::new(Age::default(), idempotency_record, "".into());
         let successors = ["a", "b", "c", "d"].map(|successor| {
             let names = (0..databases).map(|n| format!("{successor}{n}").parse().unwrap());
             let mut records: Vec<_> =

@@ -32,19 +32,9 @@ const ISOLATION: Duration = Duration::from_millis(3500);
 const LONGEST_ISOLATION: Duration = Duration::from_secs(10);
 /// For one that is still heard from. A mere firewall looks so too, and its failover may have commits to read.
 const ISOLATION_IF_HEARD: Duration = Duration::from_secs(8);
-/// One count is not enough. When our own cut heals, most peers answer again a moment before the
-/// rest, who by then have been silent for long.
-const ISOLATION_COUNTS: u32 = 3;
-/// Time for a node to find that it has been sealed, before its own turn in a [`Tiebreak`] comes.
-const TIEBREAK_STEP: Duration = Duration::from_millis(3500);
-/// A node that reaches under half of the fleet leaves the others this long to seal it. With the
-/// counts that must follow, that outlasts [`ISOLATION_IF_HEARD`].
-pub const MAJORITY_GOES_FIRST: Duration = Duration::from_secs(7);
-/// The minority with the fleet's lowest term goes this long before the others. It can be short, since each node
-/// reads its own record when its turn comes.
-const MINORITYS_TURN: Duration = Duration::from_secs(3);
-/// In a fleet of up to so many nodes, even a lone one may carry on.
-const MOST_FOR_ANY_MINORITY: usize = 7;
+/// One count is not enough. When our own cut heals, most peers answer again a moment before the rest, who
+/// by then have been silent for long. And another side needs a renewal of its lease to state itself.
+const COUNTS_AGREE_FOR: Duration = Duration::from_secs(2);
 
 /// What came of asking a peer how it is, directly and through others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,8 +113,9 @@ impl LongestPause {
 #[derive(Debug)]
 pub struct Suspicion {
     probe: Probe,
-    /// Since when, and how many counts in a row have found it outnumbered.
-    unreachable: Option<(Instant, u32)>,
+    unreachable_since: Option<Instant>,
+    /// When the first and the latest of the counts ended that have all found our side to be the one that carries on.
+    outranked: Option<(Instant, Instant)>,
     sighting: Option<Sighting>,
     /// How many looks have found a newer segment than the look before.
     moves_seen: u32,
@@ -142,15 +133,15 @@ pub struct Suspicion {
 impl Suspicion {
     pub fn new(probe: Probe, now: Reading) -> Self {
         let (seen, reported) = Default::default();
-        let (unreachable, sighting, moves_seen, isolation) = (None, None, 0, ISOLATION);
         let mut new = Self {
             probe,
-            unreachable,
-            sighting,
-            moves_seen,
+            unreachable_since: None,
+            outranked: None,
+            sighting: None,
+            moves_seen: 0,
             seen,
             reported,
-            isolation,
+            isolation: ISOLATION,
             silence: SILENCE,
             first_late_answer: None,
         };
@@ -168,8 +159,9 @@ impl Suspicion {
         if let Probe::Unleased(landed_to) = probe {
             self.reported.observe(Some(landed_to), asked, answered);
         }
-        let spell = self.unreachable.unwrap_or((answered.at, 0));
-        self.unreachable = (probe == Probe::Unreachable).then_some(spell);
+        let since = self.unreachable_since.unwrap_or(answered.at);
+        self.unreachable_since = (probe == Probe::Unreachable).then_some(since);
+        self.outranked = self.outranked.filter(|_| !probe.is_answer());
     }
 
     /// Whether its silence may decide. One move of its log may be a last write that was still in flight.
@@ -182,20 +174,23 @@ impl Suspicion {
     }
 
     pub fn is_unreachable(&self) -> bool {
-        self.unreachable.is_some()
+        self.unreachable_since.is_some()
     }
 
-    /// The fleet was counted, to see whether the peer is on the smaller side of a split.
-    pub fn handle_count(&mut self, outnumbered: bool) {
-        if let Some((_, counts)) = &mut self.unreachable {
-            *counts = if outnumbered { *counts + 1 } else { 0 };
-        }
+    /// The fleet was counted, to see whether the peer is on a side of a split that should give way.
+    pub fn handle_count(&mut self, is_outranked: bool, now: Instant) {
+        self.outranked =
+            is_outranked.then(|| (self.outranked.map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn do_counts_agree(&self) -> bool {
+        self.outranked.is_some_and(|(first, latest)| latest - first >= COUNTS_AGREE_FOR)
     }
 
     /// However late, an answer shows that the peer is not cut off. If it came through a long queue, the
     /// next is given longer, as TCP's timeout follows its round trips.
     pub fn handle_late_answer(&mut self, sent: Instant, now: Instant) {
-        self.unreachable = self.unreachable.map(|_| (now, 0));
+        (self.unreachable_since, self.outranked) = (self.unreachable_since.and(Some(now)), None);
         self.first_late_answer.get_or_insert(now);
         self.isolation = ((now - sent) * 3).clamp(self.isolation, LONGEST_ISOLATION);
     }
@@ -203,7 +198,7 @@ impl Suspicion {
     /// A message from the peer has reached some node on our side, at most `silence` before `now`. If that was after it
     /// ceased to answer, its link may only be full, and it is given as long as a failover can spare.
     pub fn handle_sign_of_life(&mut self, now: Instant, silence: Duration) {
-        if self.unreachable.is_some_and(|(since, _)| silence < now - since) {
+        if self.unreachable_since.is_some_and(|since| silence < now - since) {
             self.isolation = self.isolation.max(ISOLATION_IF_HEARD);
         }
     }
@@ -239,14 +234,15 @@ impl Suspicion {
         let silence = if self.probe.is_answer() { &self.reported } else { &self.seen };
         let is_spared = self.first_late_answer.is_some_and(|at| now.at - at < REPRIEVE);
         let is_silent = silence.lasted >= self.silence_allowed(now, lease) && !is_spared;
-        let isolated =
-            |(since, counts)| now.at - since >= self.isolation && counts >= ISOLATION_COUNTS;
+        let isolated = |since| now.at - since >= self.isolation && self.do_counts_agree();
         match self.probe {
             Probe::Gone => Some(Reason::Gone),
             Probe::GivenUp => Some(Reason::Unwell),
             Probe::Unreachable | Probe::Refused if is_silent => Some(Reason::Silent),
             Probe::Refused => Some(Reason::Refusing),
-            Probe::Unreachable if self.unreachable.is_some_and(isolated) => Some(Reason::Isolated),
+            Probe::Unreachable if self.unreachable_since.is_some_and(isolated) => {
+                Some(Reason::Isolated)
+            }
             Probe::Unleased(_) if is_silent => Some(Reason::Unleased),
             _ => None,
         }
@@ -260,107 +256,6 @@ impl Suspicion {
         } else {
             lease.min(self.silence)
         }
-    }
-}
-
-/// Whether `ours` is the side of a split that carries on. The lowest term settles an even split.
-pub fn is_majority(ours: &[TermId], theirs: &[TermId]) -> bool {
-    ours.len() > theirs.len()
-        || ours.len() == theirs.len() && ours.iter().min() < theirs.iter().min()
-}
-
-/// Whether a side of `ours` nodes may take over from `theirs`, though it is no majority. Under a quarter of a
-/// larger fleet could not bear the load, and is left to serve its own databases.
-pub fn may_carry_on(ours: usize, theirs: usize) -> bool {
-    ours + theirs <= MOST_FOR_ANY_MINORITY.max(4 * ours)
-}
-
-/// Whether a random sample shows which side of a split is the larger, whatever the `unasked` would say.
-///
-/// Its lead must be three standard deviations of a sample from an even split (drawn without replacement). So a
-/// count errs a few times in a thousand if the sides are nearly equal, where it matters least which carries on,
-/// and under once in a million if one side is a third.
-pub fn is_beyond_doubt(ours: usize, theirs: usize, unasked: usize) -> bool {
-    let (lead, asked) = (ours.abs_diff(theirs), ours + theirs);
-    unasked == 0 || lead > unasked || lead.pow(2) * (asked + unasked - 1) >= 9 * asked * unasked
-}
-
-/// Which of the only two nodes of a fleet carries on, when neither reaches the other and both reach the bucket.
-///
-/// Neither has a majority, and one may be cut off from its clients too. So they take turns to seal, and those
-/// with clients come first. The bucket is the witness: a node that is still unsealed when its turn comes knows
-/// that the other had no earlier one. Should both seal, that is as safe as any seal.
-///
-/// A fleet that is split into three or more sides may have no majority either. Those [take turns too](Self::is_our_minoritys_turn).
-#[derive(Debug)]
-pub struct Tiebreak {
-    began: Instant,
-    has_lower_term: bool,
-    /// When a client first reached this node after the link had broken.
-    reached_at: Option<Instant>,
-    /// How many turns pass before those of nodes that have only older requests.
-    late_turns: u32,
-    /// The fewest open terms that a count has found, and when it first found so few.
-    fewest_terms: (usize, Instant),
-}
-
-/// The requests that clients have brought to this node.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Demand {
-    pub last_arrival: Option<Instant>,
-    pub under_way: usize,
-}
-
-impl Tiebreak {
-    pub fn new(ours: TermId, theirs: TermId, now: Instant) -> Self {
-        Self {
-            began: now,
-            has_lower_term: ours < theirs,
-            reached_at: None,
-            late_turns: 2,
-            fewest_terms: (usize::MAX, now),
-        }
-    }
-
-    /// For a link that loses only large messages. Finding that out has taken as long as a turn.
-    pub fn found_late(self) -> Self {
-        Self { late_turns: 1, ..self }
-    }
-
-    /// A request from before the link broke counts for less, since its client may have been cut off too.
-    pub fn is_our_turn(&mut self, demand: Demand, now: Instant) -> bool {
-        self.note(demand);
-        let turns_ahead = u32::from(!self.has_lower_term);
-        let by_new_request = self.reached_at.map(|at| at + TIEBREAK_STEP * turns_ahead);
-        let by_old_request = self.began + TIEBREAK_STEP * (self.late_turns + turns_ahead);
-        // A client that gives up and asks again must not put the turn off.
-        let has_clients = demand.under_way > 0 || self.reached_at.is_some();
-        by_new_request.is_some_and(|turn| now >= turn) || has_clients && now >= by_old_request
-    }
-
-    /// For a node whose side, `ours`, is no majority. The side with the lowest term goes first. All the
-    /// others then try to seal that term, so the bucket picks one of them.
-    ///
-    /// It cannot tell whether `theirs` reach each other. If they do they will seal it, so it waits for that.
-    /// It also waits after any term has ended, since another side may have begun to seal.
-    pub fn is_our_minoritys_turn(
-        &mut self,
-        (ours, theirs): (&[TermId], &[TermId]),
-        demand: Demand,
-        now: Instant,
-    ) -> bool {
-        self.note(demand);
-        if ours.len() + theirs.len() < self.fewest_terms.0 {
-            self.fewest_terms = (ours.len() + theirs.len(), now);
-        }
-        let delay = MINORITYS_TURN * u32::from(theirs.iter().min() < ours.iter().min());
-        let turn =
-            (self.began + MAJORITY_GOES_FIRST + delay).max(self.fewest_terms.1 + MINORITYS_TURN);
-        now >= turn && (demand.under_way > 0 || self.reached_at.is_some())
-    }
-
-    fn note(&mut self, demand: Demand) {
-        self.reached_at = self.reached_at.or(demand.last_arrival.filter(|&at| at >= self.began));
     }
 }
 
@@ -461,41 +356,12 @@ mod tests {
     #[test]
     fn a_node_whose_own_cut_has_just_healed_calls_nobody_isolated() {
         let mut suspicion = Suspicion::new(Probe::Unreachable, reading(0, 0));
-        for outnumbered in [true, true, false, false, true, true] {
-            suspicion.handle_count(outnumbered);
+        for (is_outranked, now) in [true, true, false, false, true, true].into_iter().zip(54..) {
+            suspicion.handle_count(is_outranked, at(now));
             assert_eq!(suspicion.verdict(reading(60, 60), LEASE), None);
         }
-        suspicion.handle_count(true);
+        suspicion.handle_count(true, at(60));
         assert_eq!(suspicion.verdict(reading(60, 60), LEASE), Some(Reason::Isolated));
-    }
-
-    #[test]
-    fn exactly_one_side_of_an_even_split_carries_on() {
-        let (left, right) = ([4, 1].map(TermId), [2, 3].map(TermId));
-        assert!(is_majority(&left, &right) && !is_majority(&right, &left));
-    }
-
-    #[test]
-    fn a_count_stops_early_unless_the_split_is_nearly_even() {
-        let asked = |fleet: usize, percent_ours: usize| {
-            let ours = |asked: usize| asked * percent_ours / 100;
-            (1..=fleet).find(|&n| is_beyond_doubt(ours(n), n - ours(n), fleet - n)).unwrap()
-        };
-        for fleet in [300, 3000] {
-            assert!(asked(fleet, 100) < 10 && asked(fleet, 67) < 100 && asked(fleet, 33) < 100);
-            assert_eq!(asked(fleet, 50), fleet);
-        }
-    }
-
-    #[test]
-    fn of_two_nodes_one_that_clients_still_reach_goes_first_and_one_with_none_never() {
-        let turn_s = |ours, (arrived, under_way)| {
-            let demand = Demand { last_arrival: Some(at(arrived)), under_way };
-            let mut tiebreak = Tiebreak::new(TermId(ours), TermId(5), at(10));
-            (10..60).find(|&now| tiebreak.is_our_turn(demand, at(now)))
-        };
-        let turns = [(10, 0), (9, 1), (9, 0)].map(|it| [1, 9].map(|ours| turn_s(ours, it)));
-        assert_eq!(turns, [[Some(10), Some(14)], [Some(17), Some(21)], [None, None]]);
     }
 
     /// Each follower is a letter for its zone, or `-` for none, and then a digit that tells it apart.

@@ -16,6 +16,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// Says in the log if the bucket is set to lose data, or to keep too much. Fails if a lifecycle rule loses data.
 pub async fn check(place: &Place, allow_expiry: bool) -> Result<()> {
+    if let Some(warning) = place.bucket.warning_of_its_zone() {
+        tracing::warn!("{warning}");
+    }
     // The store may be failing for now. And at a fleet's first start, `fleet` is not there yet.
     let review = review(place, MANY_ATTEMPTS).await?;
     let verdict = if allow_expiry { Ok(()) } else { require_no_expiry(&review) };

@@ -7,8 +7,8 @@ use std::{io, thread};
 
 use roost_engine::Recycler;
 use roost_host::Handles;
-use roost_protocol::scheduler::memory::Ledger;
-use roost_protocol::scheduler::tuning::memory::purge_above_bytes;
+use roost_memory::Ledger;
+use roost_memory::tuning::purge_above_bytes;
 
 /// A few threads can touch about 100 MiB of fresh pages in this time.
 const PERIOD: Duration = Duration::from_millis(50);

@@ -19,11 +19,10 @@ use roost_host::{
     CloudBucket, Handles, OnProbation, PeerServer, Port, Runtimes, ScratchFile, TcpNetwork,
     machine_memory_bytes, memory_limit_bytes,
 };
+use roost_memory::tuning::{default_cache_bytes, max_connections, most_default_disk_bytes};
 use roost_node::world::World;
 use roost_node::{Config, Node, ReadMode, Retention};
-use roost_protocol::scheduler::tuning::memory::{
-    default_cache_bytes, max_connections, most_default_disk_bytes,
-};
+use roost_tools::backup::start_node;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -123,10 +122,10 @@ pub struct Args {
     /// Start on SeaweedFS or Tigris, which lose data with their defaults. Give it once you have changed those
     #[arg(long, env = "ROOST_STORE_IS_CONFIGURED", value_parser = BoolishValueParser::new())]
     store_is_configured: bool,
-    // At 3 it gains a node that acts as the last release did, with no figure to measure. It is 4 because
-    // such a node keeps no history, and refuses a new fleet. Set it only to test fleets that have not
+    // At 4 it gains a node that acts as the last release did, with no figure to measure. It is 5 because
+    // such a node lacks what format 5 adds, and refuses a new fleet. Set it only to test fleets that have not
     // been upgraded. See journal/format-4.md.
-    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "5", hide = true)]
     test_format: roost_format::Format,
     /// How far back a database can be restored; 0 keeps nothing. It lengthens the whole fleet's
     /// retention, and only `roost fleet set` shortens that [default: what that command set, or 24h]
@@ -177,7 +176,7 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         PeerServer::listen(peer_port).context("cannot listen for peers")
     };
     // What the probe finds comes first, because it explains what else goes wrong.
-    let started = async { Ok(Node::start(config, world).await) };
+    let started = async { Ok(start_node(config, world).await) };
     // A fleet that is restarting serves nobody, so it does not wait long for a store that is slow to
     // tell its settings. If they turn out to lose data, the node leaves again.
     let mut review = pin!(bucket_settings::check(&args.place, args.allow_expiry).fuse());
@@ -268,6 +267,7 @@ impl Args {
         let (writes_per_s, reads_per_s) = self.place.bucket.first_limits();
         let mut config = Config {
             zone: self.zone.clone(),
+            bucket_address: Some(self.place.address()),
             format: self.test_format,
             retain: self.retain.map_or(Retention::DEFAULT, Retention),
             is_retain_given: self.retain.is_some(),

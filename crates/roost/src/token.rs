@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use roost_api::token::{Claims, KeyId, Mode, Scope, SigningKey, UnixTime, id_of};
+use roost_api::token::{Claims, KeyId, Mode, Reads, Scope, SigningKey, UnixTime, id_of};
 use roost_format::{DatabaseName, Tenant, TokenId};
 use serde_json::json;
 
@@ -75,6 +75,13 @@ pub struct Create {
     /// It may run any SQL, but not delete, import or fork. Give this kind to an agent
     #[arg(long, conflicts_with_all = ["admin", "metrics"])]
     sql_only: bool,
+    // Gains, for clients that can set no header, reads that wait for no bucket, and with `provisional` one
+    // wait for a whole transaction. Off because both promise less. Turn it on if the program can
+    // bear that. See journal/provisional-steps.md.
+    /// The Roost-Read of its requests that have none. A quick read trusts a clock; a provisional
+    /// step also holds only if its transaction's end succeeds
+    #[arg(long, value_name = "MODE", value_parser = ["quick", "provisional"])]
+    reads: Option<String>,
     /// Whose share of the fleet its requests use [default: its --prefix or --db]
     #[arg(long, env = "ROOST_TENANT", value_name = "NAME")]
     tenant: Option<Tenant>,
@@ -172,6 +179,7 @@ fn create(args: Create, as_json: bool) -> Result<()> {
     let claims = Claims {
         scope,
         mode,
+        reads: args.reads.map(|it| if it == "quick" { Reads::Quick } else { Reads::Provisional }),
         tenant: args.tenant,
         subject: args.subject.map(Into::into),
         issued: Some(now),
@@ -217,6 +225,11 @@ fn decode(token: &str, keys_file: Option<&Path>, as_json: bool) -> Result<()> {
             if keys_file.is_some() { "no key there" } else { "not checked; pass --keys" };
         println!("covers     {covers}");
         println!("access     {access}");
+        match claims.reads {
+            Some(Reads::Quick) => println!("reads      quick"),
+            Some(Reads::Provisional) => println!("reads      provisional"),
+            None => {}
+        }
         let tenant = claims.effective_tenant();
         println!("tenant     {}", tenant.as_ref().map_or("each database", Tenant::as_str));
         println!("subject    {}", claims.subject.as_deref().unwrap_or("none").escape_debug());

@@ -13,11 +13,12 @@ from ._errors import (
     SqlError,
     TransactionLost,
 )
+from ._feeds import Change, Due
 from ._history import History, Moment, Point
 from ._hrana import Args, Result, Row, Statement, Value
 from ._listing import Details
 from ._names import database_name
-from ._operations import Description
+from ._operations import Description, LeaseState, Reads
 from ._sync import Client, Database, Transaction
 
 __all__ = [
@@ -26,19 +27,23 @@ __all__ = [
     "AsyncDatabase",
     "AsyncTransaction",
     "Blocked",
+    "Change",
     "Client",
     "Conflict",
     "Database",
     "Description",
     "Details",
+    "Due",
     "Error",
     "History",
+    "LeaseState",
     "Moment",
     "NotExecuted",
     "OutcomeUnknown",
     "Point",
     "QuotaExceeded",
     "RateLimited",
+    "Reads",
     "Rejected",
     "Result",
     "Row",

@@ -1,81 +1,84 @@
 """The client for asyncio. It only does the I/O that plans ask for."""
 
 import asyncio
+import concurrent.futures
 import contextlib
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable
 from datetime import timedelta
 from typing import Self
 
-from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._errors import OutcomeUnknown
+from ._feeds import Change, Changes, Due, Tail, Timers
+from ._handles import BaseClient, BaseDatabase, BaseTransaction
 from ._history import History, Point
-from ._hrana import Args, Result, Statement
+from ._hrana import Args, Result, Row, Statement, Value
 from ._http.evented import EventedHttp
-from ._listing import Details, Listing, delete_if_idle
-from ._operations import Description, Operations
-from ._plan import FilePath, Plan, Sleep, T, Token
+from ._leases import DEFAULT_TTL_S, Lease
+from ._listing import DetailListing, Details, NameListing, delete_if_idle
+from ._operations import Description, LeaseState, Operations, Reads
+from ._plan import FilePath, Pages, Plan, Sleep, T
+from ._settling import settle
 from ._stream import Stream
 
 
-class AsyncClient:
+class AsyncClient(BaseClient[EventedHttp]):
     """Connections to a fleet. Make one, and share it among the tasks of one event loop.
 
     A call that is cancelled may still take effect.
-
-    Args:
-        urls: One node or load balancer, or several nodes to fall back on.
-        token: A token, or a function that is asked for one before each request.
-        ca: A PEM file of the authorities to trust, in place of the public ones.
-        deadline_s: How long a call goes on retrying; at most 300.
-        direct: Send SQL straight to each database's node, if it is among `urls`.
     """
 
-    def __init__(
-        self,
-        urls: str | Sequence[str],
-        *,
-        token: Token | None = None,
-        ca: FilePath | None = None,
-        deadline_s: float = DEFAULT_DEADLINE_S,
-        # Saves the fleet a hop: 225 µs of CPU a request in place of 276, measured once on a patched
-        # node and not with this client. Off because it needs every node's URL. Turn it on if you
-        # can reach the nodes without a load balancer. See journal/cpu-per-request.md.
-        direct: bool = False,
-    ) -> None:
-        self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = EventedHttp(ca)
+    _transport = EventedHttp
 
-    # `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off because
-    # other nodes trust none anyway, and it makes each step of a transaction wait for the bucket.
-    # See journal/witnessed-reads.md.
-    def database(self, name: str, *, strict: bool = False) -> "AsyncDatabase":
-        """Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`."""
-        return AsyncDatabase(self, Operations(self._fleet, name, strict))
+    def database(
+        self, name: str, *, strict: bool = False, reads: Reads | None = None
+    ) -> "AsyncDatabase":
+        """Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`.
 
-    async def list_databases(self, prefix: str = "") -> AsyncIterator[str]:
-        """The names that begin with `prefix`. It needs an admin's token.
-
-        They come in order of name, unless the fleet was created before format 4.
+        `reads="quick"` trusts the owner's clock. With `"provisional"`, what a transaction's
+        statements return also holds only if its block ends without `TransactionLost`.
         """
-        listing = Listing(self._fleet, prefix)
-        while listing.has_more:
-            for name in await self._run(listing.next_names()):
-                yield name
+        return AsyncDatabase(self, Operations(self._fleet, name, strict, reads))
 
-    async def list_details(
+    def list_databases(self, prefix: str = "") -> AsyncIterator[str]:
+        """The names that begin with `prefix`. It needs an admin's token."""
+        return self._iterate(NameListing(self._fleet, prefix))
+
+    def list_details(
         self, prefix: str = "", *, idle: timedelta | None = None
     ) -> AsyncIterator[Details]:
         """The same with sizes and times. With `idle`, only those that have slept for that long."""
-        listing = Listing(self._fleet, prefix, idle)
-        while listing.has_more:
-            for details in await self._run(listing.next_details()):
-                yield details
+        return self._iterate(DetailListing(self._fleet, prefix, idle))
+
+    def due(
+        self, prefix: str = "", *, limit: int = 100, ttl_s: float = DEFAULT_TTL_S
+    ) -> AsyncIterator[Due]:
+        """Waits for timers and lapsed leases, for ever. It takes `limit` at a time, for `ttl_s`."""
+        return self._iterate(Timers(self._fleet, prefix, limit, ttl_s))
+
+    def changes(self, prefix: str = "", cursor: str | None = None) -> AsyncIterator[Change]:
+        """Waits for commits, for ever. With no cursor it starts at its first step."""
+        changes = Changes(self._fleet, prefix, cursor)
+        return self._iterate(changes)
+
+    async def changes_cursor(self, prefix: str = "") -> str:
+        """A cursor for now. Take one before you first read the databases."""
+        return await self._run(Changes(self._fleet, prefix, None).start())
 
     async def delete_if_idle(self, listed: Details) -> bool:
         """Deletes one that was listed as idle. If it has been written since, returns False."""
         return await self._run(delete_if_idle(self._fleet, listed))
 
+    async def settle(self, doubt: OutcomeUnknown) -> bool:
+        """Ends the doubt about a call, within eight minutes of its start.
+
+        Returns True if it was applied, and False if it was not and never will be. If its SQL failed
+        this raises that error, and if the doubt remains another `OutcomeUnknown`.
+        """
+        return await self._run(settle(self._fleet, doubt))
+
     async def aclose(self) -> None:
         await self._http.close()
+        self._keeper.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -83,28 +86,30 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
 
-    async def _run(self, plan: Plan[T]) -> T:
-        outcome = None
+    async def _iterate(self, pages: Pages[T]) -> AsyncIterator[T]:
+        while pages.has_more:
+            for item in await self._run(pages.next_page()):
+                yield item
+
+    async def _run(self, plan: Plan[T], *, is_step: bool = False) -> T:
+        """A step of an open transaction does not queue, since the calls ahead may wait for it."""
         with contextlib.closing(plan):
             while True:
-                try:
-                    wish = plan.send(outcome)
-                except StopIteration as stop:
-                    result: T = stop.value
-                    return result
-                if isinstance(wish, Sleep):
-                    await asyncio.sleep(wish.seconds)
-                else:
-                    outcome = await self._http.send(wish)
+                queue = await self._http.queue()
+                async with contextlib.nullcontext() if is_step else queue.turn():
+                    try:
+                        wish = next(plan)
+                        while not isinstance(wish, Sleep):
+                            wish = plan.send(await self._http.send(wish))
+                    except StopIteration as stop:
+                        result: T = stop.value
+                        return result
+                until = asyncio.wrap_future(wish.until or concurrent.futures.Future())
+                await asyncio.wait([until], timeout=wish.seconds)
 
 
-class AsyncDatabase:
+class AsyncDatabase(BaseDatabase[AsyncClient]):
     """One database, which its first use creates. Whatever a call returns is durable."""
-
-    def __init__(self, client: AsyncClient, operations: Operations) -> None:
-        self.name = operations.name
-        self._client = client
-        self._operations = operations
 
     async def execute(self, sql: str, args: Args = ()) -> Result:
         """Runs one statement as a transaction of its own."""
@@ -114,9 +119,6 @@ class AsyncDatabase:
         """Runs all or none, in one request. It adds the BEGIN and the COMMIT."""
         return await self._client._run(self._operations.batch(statements))
 
-    # `read_only` gains a transaction that cannot write, and takes no write lock; the gain was not
-    # measured. Off because most transactions write. Turn it on for several reads of one state. See
-    # "Read-only" in journal/security.md.
     @contextlib.asynccontextmanager
     async def transaction(self, *, read_only: bool = False) -> AsyncIterator["AsyncTransaction"]:
         """Commits when the block ends, or rolls back if it raises. A failover loses it."""
@@ -124,10 +126,41 @@ class AsyncDatabase:
         try:
             await self._client._run(stream.begin(read_only))
             yield AsyncTransaction(self._client, stream)
-        except BaseException:
-            await self._client._run(stream.roll_back())
+        except BaseException as error:
+            await self._client._run(stream.roll_back(error), is_step=True)
             raise
-        await self._client._run(stream.commit())
+        await self._client._run(stream.commit(), is_step=True)
+
+    def tail(self, sql: str, after: Value = 0) -> AsyncIterator[Row]:
+        """Waits for rows, for ever. `sql` gives those whose first column is over `?`, in order."""
+        return self._client._iterate(Tail(self._operations, sql, after))
+
+    async def take_lease(self, name: str, ttl_s: float = DEFAULT_TTL_S) -> str:
+        """Gives the fence, or raises `Conflict` if another worker holds the lease."""
+        return await self._client._run(self._operations.take_lease(name, ttl_s))
+
+    async def renew_lease(self, name: str, fence: str, ttl_s: float = DEFAULT_TTL_S) -> None:
+        """Raises `Conflict` if the lease has been released, or taken by another worker."""
+        await self._client._run(self._operations.renew_lease(name, fence, ttl_s))
+
+    async def release_lease(self, name: str, fence: str) -> None:
+        await self._client._run(self._operations.renew_lease(name, fence, 0))
+
+    async def lease_state(self, name: str) -> LeaseState:
+        """A lease has lapsed if it was never released, and its time is up."""
+        return await self._client._run(self._operations.lease_state(name))
+
+    @contextlib.asynccontextmanager
+    async def lease(
+        self, name: str, ttl_s: float = DEFAULT_TTL_S
+    ) -> AsyncIterator["AsyncDatabase"]:
+        """Takes the lease, renews it until the block ends, and gives the fenced database."""
+        lease = Lease(self._client._keeper, self._operations, name, ttl_s)
+        fence = await self._client._run(lease.take())
+        try:
+            yield self.fenced(fence)
+        finally:
+            await asyncio.wrap_future(lease.release())
 
     async def describe(self) -> Description | None:
         """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
@@ -162,17 +195,8 @@ class AsyncDatabase:
         await self._client._run(self._operations.import_file(path))
 
 
-class AsyncTransaction:
+class AsyncTransaction(BaseTransaction[AsyncClient]):
     """Takes one statement at a time. Its own writes are durable only when its block has ended."""
 
-    def __init__(self, client: AsyncClient, stream: Stream) -> None:
-        self._client = client
-        self._stream = stream
-
-    @property
-    def txid(self) -> int | None:
-        """The transaction that its commit made or saw. None until its block has ended."""
-        return self._stream.txid
-
     async def execute(self, sql: str, args: Args = ()) -> Result:
-        return await self._client._run(self._stream.execute((sql, args)))
+        return await self._client._run(self._stream.execute((sql, args)), is_step=True)

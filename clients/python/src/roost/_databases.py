@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeAlias
 
 from ._async import AsyncClient
-from ._errors import Error, SqlError, TransactionLost
+from ._errors import Error, SqlError, TransactionLost, is_too_large, lacks_table
 from ._hrana import Result, Row, Statement, Value
 from ._names import database_name
 from ._operations import Operations
@@ -32,11 +32,13 @@ class Databases:
         # A prefix that is too long fails now, and not at the first id that must be hashed.
         database_name(prefix, "")
         self.client = client
-        self._prefix = prefix
+        self.prefix = prefix
         self._strict = strict
 
     def database(self, entity_id: object) -> Operations:
-        name = database_name(self._prefix, str(entity_id))
+        return self.named(database_name(self.prefix, str(entity_id)))
+
+    def named(self, name: str) -> Operations:
         return Operations(self.client._fleet, name, self._strict)
 
     def run(self, plan: Plan[T]) -> T:
@@ -61,10 +63,6 @@ def or_empty(plan: Plan[T], empty: T) -> Plan[T]:
         raise
 
 
-def lacks_table(error: Error) -> bool:
-    return "no such table" in error.message
-
-
 def expect(name: str, condition: str) -> str:
     """A statement that fails its batch unless `condition` holds, with `name` in the message.
 
@@ -84,9 +82,13 @@ def read(database: Operations, queries: Sequence[Query]) -> Plan[list[list[Row]]
     return (yield from _in_transaction(database, lambda it: pager.read(it, queries), True))
 
 
+def fits(statements: Sequence[Statement]) -> bool:
+    return sum(_size(it[1]) for it in statements if not isinstance(it, str)) <= _BATCH_BYTES
+
+
 def write(database: Operations, statements: Sequence[Statement]) -> Plan[Result]:
     """Applies all or none, and gives the last result. It takes one request if they fit in one."""
-    if sum(_size(it[1]) for it in statements if not isinstance(it, str)) <= _BATCH_BYTES:
+    if fits(statements):
         return (yield from database.batch(statements))[-1]
 
     def one_by_one(stream: Stream) -> Plan[Result]:
@@ -155,10 +157,6 @@ class _Pager:
 
 def _size(values: Iterable[object]) -> int:
     return sum(len(value) for value in values if isinstance(value, str | bytes))
-
-
-def is_too_large(error: Error) -> bool:
-    return error.code == "RESPONSE_TOO_LARGE"
 
 
 def inserts(

@@ -1,5 +1,15 @@
 """One kind of error for each way in which a request can end."""
 
+from typing import NamedTuple
+
+
+class KeyedRequest(NamedTuple):
+    """What names all the copies of one call."""
+
+    database: str
+    key: str
+    not_after: int
+
 
 class Error(Exception):
     """Always a `SqlError`, a `NotExecuted` or an `OutcomeUnknown`."""
@@ -42,7 +52,10 @@ class TransactionLost(NotExecuted):
 
 
 class Conflict(NotExecuted):
-    """A thread or a session has changed since it was read. Read it again, and then try again."""
+    """Another worker has changed a thread or a session since it was read, or has its lease.
+
+    Read it again, and then try again. For a lease the `code` is `LEASE_HELD` or `FENCED`.
+    """
 
 
 class OutcomeUnknown(Error):
@@ -51,6 +64,9 @@ class OutcomeUnknown(Error):
     Its `code` is the cause, such as `NO_REPLY`, or `TOKEN_EXPIRED` from behind a proxy.
     """
 
+    request: KeyedRequest | None = None
+    """For `Client.settle`. None unless the doubt is about one call to one database."""
+
 
 REFUSALS: dict[str, type[NotExecuted]] = {
     "DATABASE_QUOTA_EXCEEDED": QuotaExceeded,
@@ -58,5 +74,15 @@ REFUSALS: dict[str, type[NotExecuted]] = {
     "TOKEN_REVOKED": Blocked,
     "TENANT_SUSPENDED": Blocked,
     "RATE_LIMITED": RateLimited,
+    "LEASE_HELD": Conflict,
+    "FENCED": Conflict,
 }
 """The codes that have a class of their own, as long as no earlier attempt is in doubt."""
+
+
+def lacks_table(error: Error) -> bool:
+    return "no such table" in error.message
+
+
+def is_too_large(error: Error) -> bool:
+    return error.code == "RESPONSE_TOO_LARGE"

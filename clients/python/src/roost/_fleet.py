@@ -5,13 +5,13 @@ import os
 import random
 import re
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import BinaryIO, NamedTuple
 
 import httpx
 
 from . import _routes as routes
-from ._errors import REFUSALS, Error, NotExecuted, OutcomeUnknown, Rejected
+from ._errors import REFUSALS, Error, KeyedRequest, NotExecuted, OutcomeUnknown, Rejected
 from ._plan import CHUNK_BYTES, Breakdown, NoReply, Plan, Reply, Send, Sleep, Token
 from ._verdicts import HOLD_FOR_EVERY_COPY, Failure, Verdict, judge
 
@@ -28,6 +28,7 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 2.0
 # A retry goes to the next node with no pause only within a budget, which answers refill. When many
 # calls fail at once, all back off.
 PROMPT_RETRIES, PROMPT_RETRIES_PER_ANSWER = 100.0, 0.1
+HEALTH = "/health"
 KEY_STAMP = re.compile(r"after-[0-9a-f]{8}-")
 KEYS_KEPT_MS = re.compile(r"No key of the last (\d+) ms was lost")
 
@@ -40,8 +41,10 @@ class Call(NamedTuple):
     body: bytes | BinaryIO = b""
     database: str | None = None
     """Set if the call is best sent to that database's home."""
+    changes: str | None = None
+    """The database that keeps its key, if that is not the one in its path."""
     sink: BinaryIO | None = None
-    strict: bool = False
+    reads: str | None = None
     answers: tuple[str, ...] = ()
     """The codes that are as good as a 200, because they bind the key too."""
     patience_s: float = FIRST_PATIENCE_S
@@ -51,6 +54,7 @@ class Call(NamedTuple):
     """An attempt that is under way may outlast the deadline."""
     may_commit: bool = True
     """False for a step inside a transaction, which commits only if we go on to ask for that."""
+    headers: Mapping[str, str] = {}
 
 
 class Deadline:
@@ -80,27 +84,48 @@ class Fleet:
         self._token = token
         self._deadline_s = deadline_s
         self._preferred = random.randrange(len(self._urls))
-        self._direct = direct
+        self._direct = direct and len(self._urls) > 1
         self._prompt_retries = PROMPT_RETRIES
         self._routes = routes.Routes(len(self._urls))
+        self._clock_lead_s: float | None = None
+        """How far a node's clock is ahead of our steady one."""
 
-    def call(self, call: Call) -> Plan[Reply]:
+    def call(self, call: Call, settles: KeyedRequest | None = None) -> Plan[Reply]:
+        """A call that `settles` another has its key and date, and is in doubt from the start."""
         deadline = Deadline(min(self._deadline_s, call.deadline_s))
-        key = _new_key()
+        lead_s = self._clock_lead_s
+        if lead_s is None and call.method != "GET" and not settles:
+            lead_s = yield from self._ask_the_time(call)
+            # All of a burst's first calls ask. They queue again, or would now all begin at once.
+            left_s = deadline.left_s()
+            yield Sleep(0)
+            deadline = Deadline(left_s)
+        key = settles.key if settles else _new_key()
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
-        attempts, in_doubt, was_relayed, was_late = 0, False, False, False
+        attempts, in_doubt, was_relayed, was_late = 0, bool(settles), False, bool(settles)
         began = time.time()
-        dating = _dating(began)
+        not_after = None if lead_s is None else _last_arrival(time.monotonic() + lead_s)
+        not_after = settles.not_after if settles else not_after
+
+        def error(last: Failure, message: str, refusal: type[NotExecuted]) -> Error:
+            made = _error(last, message, refusal, in_doubt, was_relayed)
+            name = call.changes or call.path.removeprefix("/db/").partition("/")[0]
+            if isinstance(made, OutcomeUnknown) and name and not_after:
+                made.request = KeyedRequest(name, key, not_after)
+            return made
+
         token = None
         while True:
+            dating = {} if not_after is None else {"Roost-Not-After": str(not_after)}
             wait_s = patience_s if call.is_bulk else max(0.001, min(patience_s, deadline.left_s()))
-            headers = {"Idempotency-Key": key, **dating}
-            if token := self._token_after(token):
+            headers = {"Idempotency-Key": key, **dating, **call.headers}
+            if call.path != HEALTH and (token := self._token_after(token)):
                 headers["Authorization"] = f"Bearer {token}"
             sent = time.time()
             outcome = yield self._send(call, node, headers, wait_s, deadline if in_doubt else None)
             failure = judge(outcome)
-            if failure is None or failure.code in call.answers:
+            tells_time = call.path == HEALTH and isinstance(outcome, Reply)
+            if failure is None or failure.code in call.answers or tells_time:
                 assert isinstance(outcome, Reply)
                 if self._prompt_retries < PROMPT_RETRIES:
                     self._prompt_retries += PROMPT_RETRIES_PER_ANSWER
@@ -115,7 +140,8 @@ class Fleet:
             if failure.code == "TOO_LATE" and not was_late and may_go_on:
                 log.info("the request was late by the clock of %s", self._urls[node])
                 was_late, now = True, failure.node_time
-                dating = {} if now is None else _dating(now - (sent - began))
+                not_after = None if now is None else _last_arrival(now - (sent - began))
+                self._clock_lead_s = None if now is None else now - time.monotonic()
                 continue
             stamp = KEY_STAMP.search(failure.message) if failure.code == "KEYS_LOST" else None
             if stamp and was_relayed and (kept := KEYS_KEPT_MS.search(failure.message)):
@@ -135,7 +161,7 @@ class Fleet:
             if failure.verdict is Verdict.REJECTED or (
                 failure.verdict is Verdict.UNTRUSTED and ends_round
             ):
-                raise _error(failure, message, Rejected, in_doubt, was_relayed)
+                raise error(failure, message, Rejected)
 
             log.info("%s %s failed: %s: %s", call.method, call.path, failure.code, message)
             self._routes.handle_failure(node)
@@ -150,7 +176,21 @@ class Fleet:
                 yield Sleep(sleep_s)
                 sleep_s = 0
             if sleep_s >= deadline.left_s():
-                raise _error(failure, message, NotExecuted, in_doubt, was_relayed)
+                raise error(failure, message, NotExecuted)
+
+    def _ask_the_time(self, before: Call) -> Plan[float]:
+        """If our clock were ahead, a copy that was held back could outlive its key and look new."""
+        call = Call("GET", HEALTH, deadline_s=before.deadline_s, is_bulk=before.is_bulk)
+        reply = yield from self.call(call)
+        try:
+            now = float(reply.json()["now"])
+        except (ValueError, KeyError, TypeError):
+            # A node of an earlier release does not tell, and a proxy may not pass the path on.
+            now = time.time()
+        lead_s = now - time.monotonic()
+        # A proxy's error may pass, so the next call asks again.
+        self._clock_lead_s = lead_s if reply.status < 500 else None
+        return lead_s
 
     def _token_after(self, previous: str | None) -> str | None:
         """A retry that gets no new token goes with the last, since a copy may have applied."""
@@ -181,8 +221,8 @@ class Fleet:
         wait_s: float,
         repeat_by: Deadline | None,
     ) -> Send:
-        if call.strict:
-            headers["Roost-Read"] = "strict"
+        if call.reads:
+            headers["Roost-Read"] = call.reads
         if self._direct:
             headers[routes.HEADER] = "wanted"
         if call.sink is not None:
@@ -201,8 +241,8 @@ def _new_key() -> str:
     return os.urandom(16).hex()
 
 
-def _dating(began: float) -> dict[str, str]:
-    return {"Roost-Not-After": str(round(began) + LAST_ARRIVAL_S)}
+def _last_arrival(began: float) -> int:
+    return round(began) + LAST_ARRIVAL_S
 
 
 def _error(

@@ -86,6 +86,16 @@ def chain_results(reply: Json) -> list[Result]:
     return [_result(result, reply.get("txid")) for result in batch["step_results"]]
 
 
+def raise_first_error(reply: Json) -> None:
+    """For a pipeline of any kind."""
+    for result in reply["results"]:
+        if result["type"] == "error":
+            raise _error(result["error"])
+        for error in result["response"].get("result", {}).get("step_errors", ()):
+            if error is not None:
+                raise _error(error)
+
+
 def _statement(statement: Statement) -> Json:
     sql, args = (statement, ()) if isinstance(statement, str) else statement
     if isinstance(args, str | bytes):

@@ -10,7 +10,7 @@ from ._errors import NotExecuted
 from ._fleet import Call, Fleet
 from ._hrana import Json
 from ._operations import HOLD_PATIENCE_S, Operations
-from ._plan import Plan
+from ._plan import Pages, Plan, T
 
 _LARGEST_PAGE = 64_000
 
@@ -28,23 +28,12 @@ class Details:
     """Only in a listing of idle databases."""
 
 
-class Listing:
-    """A page may be empty though more follow."""
-
+class _Listing(Pages[T]):
     def __init__(self, fleet: Fleet, prefix: str, idle: timedelta | None = None) -> None:
         self._fleet = fleet
         self._query = {"prefix": prefix} if prefix else {}
         if idle is not None:
             self._query["idle"] = f"{math.ceil(idle.total_seconds())}s"
-        self.has_more = True
-
-    def next_names(self) -> Plan[list[str]]:
-        names: list[str] = yield from self._next("databases")
-        return names
-
-    def next_details(self) -> Plan[list[Details]]:
-        self._query["long"] = "true"
-        return [_details(entry) for entry in (yield from self._next("details"))]
 
     def _next(self, field: str) -> Plan[list[Any]]:
         path = f"/db?{urllib.parse.urlencode(self._query)}"
@@ -57,6 +46,17 @@ class Listing:
             raise NotExecuted("HTTP_200", f"the reply from {reply.url} is not Roost's") from None
         self._query["limit"] = str(_LARGEST_PAGE)
         return entries
+
+
+class NameListing(_Listing[str]):
+    def next_page(self) -> Plan[list[str]]:
+        return self._next("databases")
+
+
+class DetailListing(_Listing[Details]):
+    def next_page(self) -> Plan[list[Details]]:
+        self._query["long"] = "true"
+        return [_details(entry) for entry in (yield from self._next("details"))]
 
 
 def _details(entry: Json) -> Details:

@@ -17,12 +17,16 @@ def checked(name: str) -> str:
     return name
 
 
+def is_plain(entity_id: str) -> bool:
+    return _PLAIN_ID.fullmatch(entity_id) is not None
+
+
 def database_name(prefix: str, entity_id: str) -> str:
     """A different valid name for every id, given a prefix of up to 57 characters.
 
     An id of up to 64 of `A-Z a-z 0-9 _ -` stays readable, and any other is hashed.
     """
-    if _PLAIN_ID.fullmatch(entity_id):
+    if is_plain(entity_id):
         return checked(prefix + entity_id)
     digest = hashlib.sha256(entity_id.encode(errors="surrogatepass")).hexdigest()
     return checked(f"{prefix}sha256.{digest}")

@@ -7,9 +7,10 @@ knows whether a thread or an event loop did the waiting.
 import enum
 import json
 import os
-from collections.abc import Callable, Generator, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
-from typing import Any, BinaryIO, NamedTuple, TypeAlias, TypeVar
+from typing import Any, BinaryIO, Generic, NamedTuple, TypeAlias, TypeVar
 
 T = TypeVar("T")
 
@@ -18,7 +19,9 @@ CHUNK_BYTES = 1 << 20
 
 @dataclass(frozen=True)
 class Sleep:
-    seconds: float
+    seconds: float | None
+    until: "Future[Any] | None" = None
+    """It ends the sleep early."""
 
 
 class Send(NamedTuple):
@@ -64,3 +67,12 @@ class NoReply(NamedTuple):
 Plan: TypeAlias = Generator[Send | Sleep, Any, T]
 FilePath: TypeAlias = str | os.PathLike[str]
 Token: TypeAlias = str | Callable[[], str]
+
+
+class Pages(Generic[T]):
+    """What an iterator goes through. A page may be empty though more follow."""
+
+    has_more = True
+
+    def next_page(self) -> Plan[Iterable[T]]:
+        raise NotImplementedError

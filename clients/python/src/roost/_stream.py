@@ -22,9 +22,14 @@ class Stream:
         self._was_ended = False
         # The caller has been told so, perhaps while another of its statements was out.
         self._was_called_lost = False
+        # What it has shown holds only once its end has succeeded.
+        self._is_provisional = False
         self._pid = os.getpid()
         self.txid: int | None = None
 
+    # `read_only` gains a transaction that cannot write, and takes no write lock; the gain was not
+    # measured. Off because most transactions write. Turn it on for several reads of one state. See
+    # "Read-only" in journal/security.md.
     def begin(self, read_only: bool) -> Plan[None]:
         begin = "BEGIN TRANSACTION READONLY" if read_only else "BEGIN IMMEDIATE"
         yield from self._step(hrana.execute(begin), None)
@@ -40,7 +45,17 @@ class Stream:
         self._was_ended = True
         self.txid = hrana.execute_result((yield from self._operations.pipeline(body))).txid
 
-    def roll_back(self) -> Plan[None]:
+    def roll_back(self, cause: BaseException | None = None) -> Plan[None]:
+        may_rest_on_reads = isinstance(cause, Exception) and not isinstance(cause, TransactionLost)
+        if self._is_provisional and not self._was_ended and may_rest_on_reads:
+            try:
+                body = hrana.pipeline([hrana.CLOSE], self._take_baton())
+                reply = yield from self._operations.pipeline(body, may_commit=False)
+                hrana.raise_first_error(reply)
+            except Error as error:
+                message = "the transaction did not commit, and what it showed may not stand"
+                raise TransactionLost(error.code, message) from cause
+            return
         # It only frees the writer's turn sooner: what is not committed is rolled back anyway.
         with contextlib.suppress(Error):
             body = hrana.pipeline([hrana.CLOSE], self._take_baton())
@@ -61,6 +76,8 @@ class Stream:
             raise
         is_open = hrana.is_in_transaction(reply)
         self._baton = reply["baton"] if is_open else None
+        self._is_provisional |= reply.get("notice") == "provisional"
+        self._is_provisional &= is_open
         # If the statement failed, it committed nothing.
         self._was_ended = False
         result = hrana.execute_result(reply)

@@ -1,75 +1,79 @@
 """The client that blocks. It only does the I/O that plans ask for."""
 
+import concurrent.futures
 import contextlib
-import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from datetime import timedelta
 from typing import Self
 
-from ._fleet import DEFAULT_DEADLINE_S, Fleet
+from ._errors import OutcomeUnknown
+from ._feeds import Change, Changes, Due, Tail, Timers
+from ._handles import BaseClient, BaseDatabase, BaseTransaction
 from ._history import History, Point
-from ._hrana import Args, Result, Statement
+from ._hrana import Args, Result, Row, Statement, Value
 from ._http.blocking import BlockingHttp
-from ._listing import Details, Listing, delete_if_idle
-from ._operations import Description, Operations
-from ._plan import FilePath, Plan, Sleep, T, Token
+from ._leases import DEFAULT_TTL_S, Lease
+from ._listing import DetailListing, Details, NameListing, delete_if_idle
+from ._operations import Description, LeaseState, Operations, Reads
+from ._plan import FilePath, Pages, Plan, Sleep, T
+from ._settling import settle
 from ._stream import Stream
 
 
-class Client:
-    """Connections to a fleet. Make one, and share it among threads.
+class Client(BaseClient[BlockingHttp]):
+    """Connections to a fleet. Make one, and share it among threads."""
 
-    Args:
-        urls: One node or load balancer, or several nodes to fall back on.
-        token: A token, or a function that is asked for one before each request.
-        ca: A PEM file of the authorities to trust, in place of the public ones.
-        deadline_s: How long a call goes on retrying; at most 300.
-        direct: Send SQL straight to each database's node, if it is among `urls`.
-    """
+    _transport = BlockingHttp
 
-    def __init__(
-        self,
-        urls: str | Sequence[str],
-        *,
-        token: Token | None = None,
-        ca: FilePath | None = None,
-        deadline_s: float = DEFAULT_DEADLINE_S,
-        # Saves the fleet a hop: 225 µs of CPU a request in place of 276, measured once on a patched
-        # node and not with this client. Off because it needs every node's URL. Turn it on if you
-        # can reach the nodes without a load balancer. See journal/cpu-per-request.md.
-        direct: bool = False,
-    ) -> None:
-        self._fleet = Fleet(urls, token, deadline_s, direct)
-        self._http = BlockingHttp(ca)
+    def database(
+        self, name: str, *, strict: bool = False, reads: Reads | None = None
+    ) -> "Database":
+        """Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`.
 
-    # `strict` gains reads that trust no clock even through a node with `--quick-reads`. Off because
-    # other nodes trust none anyway, and it makes each step of a transaction wait for the bucket.
-    # See journal/witnessed-reads.md.
-    def database(self, name: str, *, strict: bool = False) -> "Database":
-        """Costs nothing. With `strict`, reads trust no clock, even with `--quick-reads`."""
-        return Database(self, Operations(self._fleet, name, strict))
+        `reads="quick"` trusts the owner's clock. With `"provisional"`, what a transaction's
+        statements return also holds only if its block ends without `TransactionLost`.
+        """
+        return Database(self, Operations(self._fleet, name, strict, reads))
 
     def list_databases(self, prefix: str = "") -> Iterator[str]:
-        """The names that begin with `prefix`. It needs an admin's token.
-
-        They come in order of name, unless the fleet was created before format 4.
-        """
-        listing = Listing(self._fleet, prefix)
-        while listing.has_more:
-            yield from self._run(listing.next_names())
+        """The names that begin with `prefix`. It needs an admin's token."""
+        return self._iterate(NameListing(self._fleet, prefix))
 
     def list_details(self, prefix: str = "", *, idle: timedelta | None = None) -> Iterator[Details]:
         """The same with sizes and times. With `idle`, only those that have slept for that long."""
-        listing = Listing(self._fleet, prefix, idle)
-        while listing.has_more:
-            yield from self._run(listing.next_details())
+        return self._iterate(DetailListing(self._fleet, prefix, idle))
+
+    def due(
+        self, prefix: str = "", *, limit: int = 100, ttl_s: float = DEFAULT_TTL_S
+    ) -> Iterator[Due]:
+        """Waits for timers and lapsed leases, for ever. It takes `limit` at a time, for `ttl_s`."""
+        return self._iterate(Timers(self._fleet, prefix, limit, ttl_s))
+
+    def changes(self, prefix: str = "", cursor: str | None = None) -> Iterator[Change]:
+        """Waits for commits, for ever. With no cursor it starts now."""
+        changes = Changes(self._fleet, prefix, cursor)
+        self._run(changes.start())
+        return self._iterate(changes)
+
+    def changes_cursor(self, prefix: str = "") -> str:
+        """A cursor for now. Take one before you first read the databases."""
+        return self._run(Changes(self._fleet, prefix, None).start())
 
     def delete_if_idle(self, listed: Details) -> bool:
         """Deletes one that was listed as idle. If it has been written since, returns False."""
         return self._run(delete_if_idle(self._fleet, listed))
 
+    def settle(self, doubt: OutcomeUnknown) -> bool:
+        """Ends the doubt about a call, within eight minutes of its start.
+
+        Returns True if it was applied, and False if it was not and never will be. If its SQL failed
+        this raises that error, and if the doubt remains another `OutcomeUnknown`.
+        """
+        return self._run(settle(self._fleet, doubt))
+
     def close(self) -> None:
         self._http.close()
+        self._keeper.close()
 
     def __enter__(self) -> Self:
         return self
@@ -77,28 +81,27 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _run(self, plan: Plan[T]) -> T:
-        outcome = None
+    def _iterate(self, pages: Pages[T]) -> Iterator[T]:
+        while pages.has_more:
+            yield from self._run(pages.next_page())
+
+    def _run(self, plan: Plan[T], *, is_step: bool = False) -> T:
+        """A step of an open transaction does not queue, since the calls ahead may wait for it."""
         with contextlib.closing(plan):
             while True:
-                try:
-                    wish = plan.send(outcome)
-                except StopIteration as stop:
-                    result: T = stop.value
-                    return result
-                if isinstance(wish, Sleep):
-                    time.sleep(wish.seconds)
-                else:
-                    outcome = self._http.send(wish)
+                with contextlib.nullcontext() if is_step else self._http.turn():
+                    try:
+                        wish = next(plan)
+                        while not isinstance(wish, Sleep):
+                            wish = plan.send(self._http.send(wish))
+                    except StopIteration as stop:
+                        result: T = stop.value
+                        return result
+                concurrent.futures.wait([wish.until or concurrent.futures.Future()], wish.seconds)
 
 
-class Database:
+class Database(BaseDatabase[Client]):
     """One database, which its first use creates. Whatever a call returns is durable."""
-
-    def __init__(self, client: Client, operations: Operations) -> None:
-        self.name = operations.name
-        self._client = client
-        self._operations = operations
 
     def execute(self, sql: str, args: Args = ()) -> Result:
         """Runs one statement as a transaction of its own."""
@@ -108,9 +111,6 @@ class Database:
         """Runs all or none, in one request. It adds the BEGIN and the COMMIT."""
         return self._client._run(self._operations.batch(statements))
 
-    # `read_only` gains a transaction that cannot write, and takes no write lock; the gain was not
-    # measured. Off because most transactions write. Turn it on for several reads of one state. See
-    # "Read-only" in journal/security.md.
     @contextlib.contextmanager
     def transaction(self, *, read_only: bool = False) -> Iterator["Transaction"]:
         """Commits when the block ends, or rolls back if it raises. A failover loses it."""
@@ -118,10 +118,39 @@ class Database:
         try:
             self._client._run(stream.begin(read_only))
             yield Transaction(self._client, stream)
-        except BaseException:
-            self._client._run(stream.roll_back())
+        except BaseException as error:
+            self._client._run(stream.roll_back(error), is_step=True)
             raise
-        self._client._run(stream.commit())
+        self._client._run(stream.commit(), is_step=True)
+
+    def tail(self, sql: str, after: Value = 0) -> Iterator[Row]:
+        """Waits for rows, for ever. `sql` gives those whose first column is over `?`, in order."""
+        return self._client._iterate(Tail(self._operations, sql, after))
+
+    def take_lease(self, name: str, ttl_s: float = DEFAULT_TTL_S) -> str:
+        """Gives the fence, or raises `Conflict` if another worker holds the lease."""
+        return self._client._run(self._operations.take_lease(name, ttl_s))
+
+    def renew_lease(self, name: str, fence: str, ttl_s: float = DEFAULT_TTL_S) -> None:
+        """Raises `Conflict` if the lease has been released, or taken by another worker."""
+        self._client._run(self._operations.renew_lease(name, fence, ttl_s))
+
+    def release_lease(self, name: str, fence: str) -> None:
+        self._client._run(self._operations.renew_lease(name, fence, 0))
+
+    def lease_state(self, name: str) -> LeaseState:
+        """A lease has lapsed if it was never released, and its time is up."""
+        return self._client._run(self._operations.lease_state(name))
+
+    @contextlib.contextmanager
+    def lease(self, name: str, ttl_s: float = DEFAULT_TTL_S) -> Iterator["Database"]:
+        """Takes the lease, renews it until the block ends, and gives the fenced database."""
+        lease = Lease(self._client._keeper, self._operations, name, ttl_s)
+        fence = self._client._run(lease.take())
+        try:
+            yield self.fenced(fence)
+        finally:
+            lease.release().result()
 
     def describe(self) -> Description | None:
         """Its owner and size, or None if it does not exist. A sleeping database stays asleep."""
@@ -156,17 +185,8 @@ class Database:
         self._client._run(self._operations.import_file(path))
 
 
-class Transaction:
+class Transaction(BaseTransaction[Client]):
     """Takes one statement at a time. Its own writes are durable only when its block has ended."""
 
-    def __init__(self, client: Client, stream: Stream) -> None:
-        self._client = client
-        self._stream = stream
-
-    @property
-    def txid(self) -> int | None:
-        """The transaction that its commit made or saw. None until its block has ended."""
-        return self._stream.txid
-
     def execute(self, sql: str, args: Args = ()) -> Result:
-        return self._client._run(self._stream.execute((sql, args)))
+        return self._client._run(self._stream.execute((sql, args)), is_step=True)

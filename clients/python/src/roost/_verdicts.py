@@ -11,10 +11,14 @@ from dataclasses import dataclass
 from ._plan import Breakdown, NoReply, Reply
 
 # The owner gives these, having found no earlier copy under the key. It will run no later one.
-_FROM_THE_OWNER = {
+FROM_THE_OWNER = {
     "BAD_FILE",
+    "BAD_TIMER",
+    "CANCELLED",
     "DATABASE_EXISTS",
     "DATABASE_QUOTA_EXCEEDED",
+    "FENCED",
+    "LEASE_HELD",
     "NO_SUCH_DATABASE",
     "OUT_OF_MEMORY",
     "QUARANTINED",
@@ -23,6 +27,8 @@ _FROM_THE_OWNER = {
     "STORAGE_QUOTA_EXCEEDED",
     "TOO_LARGE_FOR_NODE",
     "TOO_MANY_COLD_PAGES",
+    "TOO_MANY_LEASES",
+    "UPGRADE_NEEDED",
 }
 # The request's own bytes are at fault, so no node can have taken them.
 _MALFORMED = {
@@ -37,7 +43,7 @@ _MALFORMED = {
     "NOT_FOUND",
     "TOKEN_MISSING",
 }
-HOLD_FOR_EVERY_COPY = _FROM_THE_OWNER | _MALFORMED
+HOLD_FOR_EVERY_COPY = FROM_THE_OWNER | _MALFORMED
 
 
 class Verdict(enum.Enum):

@@ -1,6 +1,6 @@
-"""The releases of each agent framework that its connector has been tested with.
+"""The releases of LangGraph that its connector has been tested with.
 
-Both connectors rely on private parts of their framework. Any release may change those, and so turn
+The connector relies on private parts of the framework. Any release may change those, and so turn
 a guard off without an error. To allow another release, run this package's tests against it, then
 add it here and to the extra in pyproject.toml.
 """
@@ -9,7 +9,6 @@ import importlib.metadata
 
 TESTED = {
     "langgraph": ("1.3.1", "1.3.2", "1.3.3", "1.3.4", "1.3.5", "1.3.6", "1.3.7"),
-    "openai-agents": ("0.30.0",),
 }
 
 

@@ -2,8 +2,8 @@
  * Keeps a run that was aborted from changing its thread behind the back of its caller.
  *
  * LangChain rejects the caller as soon as the signal fires, while the run may still be saving. So
- * the next read or deletion of that thread in this process waits for those saves, and allows no
- * more.
+ * the next read or deletion of that thread in this process waits for those saves, allows no
+ * more, and releases the lease.
  */
 
 import type { Run } from "./runs.js";
@@ -31,5 +31,6 @@ export async function endAbortedRuns(threadId: string, reader?: Run): Promise<vo
     if (run === reader || run.threadId !== threadId) continue;
     await run.untilSaved();
     run.failure ??= { error };
+    await run.end();
   }
 }

@@ -1,9 +1,9 @@
 /** Guards what an attempt does through LangChain's callbacks: its tools, and its whole messages. */
 
-import { setImmediate } from "node:timers/promises";
 import { BaseCallbackHandler } from "@langchain/core/callbacks/base";
 import type { Callbacks } from "@langchain/core/callbacks/manager";
 import type { RunnableConfig } from "@langchain/core/runnables";
+import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import type { Attempt } from "./attempts.js";
 import { MESSAGE_STREAMERS, type MessageStreamer } from "./private-types.js";
 import type { Run } from "./runs.js";
@@ -38,13 +38,19 @@ function holding(streamer: MessageStreamer, taskNs: string, held: (() => void)[]
   return Object.assign(Object.create(streamer), { handleChainEnd });
 }
 
+type ToolCall = [name: string, input: string];
+
 /** Keeps a node from starting a tool once its run has failed or its attempt is given up. */
 export class ToolGate extends BaseCallbackHandler {
   readonly name: string;
   override awaitHandlers = true;
   override raiseError = true;
+  /** The ids of the runs of its tools that have not ended. */
+  readonly atWork = new Set<string>();
   readonly #run: Run;
   readonly #attempt: Attempt;
+  /** By the ids of their runs, and those of their tool calls. */
+  readonly #tools = new Map<unknown, ToolCall>();
 
   constructor(run: Run, attempt: Attempt) {
     super();
@@ -53,20 +59,37 @@ export class ToolGate extends BaseCallbackHandler {
     this.#attempt = attempt;
   }
 
+  /** The attempt's tool whose code is running, if any. */
+  get currentTool(): ToolCall | undefined {
+    const { callbacks, metadata } = Object(AsyncLocalStorageProviderSingleton.getRunnableConfig());
+    return (
+      this.#tools.get(callbacks?.getParentRunId?.()) ?? this.#tools.get(metadata?.lc_tool_call_id)
+    );
+  }
+
   override async handleToolStart(
-    ...[, , , , , metadata]: Parameters<NonNullable<BaseCallbackHandler["handleToolStart"]>>
+    ...[, input, runId, , , metadata, name = "", callId]: Parameters<
+      NonNullable<BaseCallbackHandler["handleToolStart"]>
+    >
   ): Promise<void> {
+    for (const id of [runId, callId ?? runId]) this.#tools.set(id, [name, input]);
+    this.atWork.add(runId);
     // A queue that a node began keeps that node's context, and may serve other runs in it.
     const threadId = String(metadata?.thread_id ?? this.#run.threadId);
     if (threadId !== this.#run.threadId) return;
-    if (this.#run.isOver) {
-      // A node that waited for the queue's previous job must get to end first.
-      await setImmediate();
-      if (!this.#attempt.isAtWork) return;
-    } else {
+    if (!this.#run.isOver) {
+      await this.#run.confirmLeases();
       this.#run.stopIfFailed();
     }
     this.#attempt.stopIfGivenUp();
+  }
+
+  override handleToolEnd(_: unknown, runId: string): void {
+    this.atWork.delete(runId);
+  }
+
+  override handleToolError(_: unknown, runId: string): void {
+    this.atWork.delete(runId);
   }
 
   override copy(): this {

@@ -1,195 +1,432 @@
 /**
- * Keeps the updates of every `Command` that one step is given.
+ * The `Command`s of the step at which a graph resumes.
  *
- * LangGraph.js files them all under one task. A run forgets the earlier ones and acts on its own,
- * while a saver keeps a task's first writes and ignores the rest. Here both have all of them.
- *
- * A `Command` that is sent again, after an error or a crash, must not count twice. So a channel's
- * new update replaces one that was sent to the same questions. An update that sets a whole
- * value replaces all that came before, since a step takes only one of those.
- *
- * A run can succeed and leave the thread showing the same questions, or none, as when it goes from
- * one breakpoint of a subgraph to the next. It saves a note of that, and the next `Command` is then
- * new.
+ * A `Command` is judged before anything is saved, so one that is refused saves nothing. Its row and
+ * its update are then one transaction, before any node runs. A question has one answer, and a
+ * repeat adds nothing. LangGraph itself is left neither the answer nor the update.
  */
 
-import { isCommand, isGraphInterrupt, Overwrite } from "@langchain/langgraph";
-import type { PendingWrite } from "@langchain/langgraph-checkpoint";
-import { randomId } from "../names.js";
-import type { Save } from "./answers.js";
+import { isDeepStrictEqual } from "node:util";
+import { Command, GraphInterrupt, type Send, START } from "@langchain/langgraph";
+import { type PendingWrite, TASKS } from "@langchain/langgraph-checkpoint";
+import { Conflict, Rejected } from "../errors.js";
 import { copyOf } from "./copies.js";
+import { digestOf } from "./digests.js";
+import { ancestors, isEdit } from "./edits.js";
+import { legacyUpdates } from "./legacy.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
-import { namedIds } from "./questions.js";
-import { markOf } from "./repeats.js";
+import { Revision } from "./revisions.js";
+import { COMMAND, openQuestions, type Row, rowsOf, rowThatAnswers } from "./rows.js";
 import type { Caller } from "./runs.js";
+import { BRANCH_NEEDED, THREAD_CHANGED } from "./sql.js";
 
-// A write to this precedes each update, and names its questions. LangGraph ignores unknown channels.
-const SENT_TO = "__roost_sent_to__";
-// For `withSums`: the channel of an update that is kept aside, and what their sum was sent to.
-const [SUMMED, SUM] = ["__roost_summed__", "sum"];
 const ADDING_CHANNELS = ["BinaryOperatorAggregate", "DeltaChannel", "Topic"];
-// The id of the write that has a random name for the latest such stop.
-const LATEST_STOP = "latest-stop";
 const OVERWRITE = "__overwrite__";
+const GOTO = "branch:to:";
+// LangGraph takes a write to this for an update, and applies it to nothing.
+const NO_CHANNEL = "__roost_applied__";
 
-interface Update {
-  write: PendingWrite;
-  /** The ids of its questions, joined, and the stop before it. Null if an earlier release stored it. */
-  sentTo: unknown;
-}
+export class Commands {
+  /** The answers that this run has brought, by question. */
+  readonly brought = new Map<string, unknown>();
+  /** Those of them that no question has taken, and those whose questions the thread was showing. */
+  readonly unused = new Set<string>();
+  wereOpen: string[] = [];
+  /** Resolves once the rows are saved as they now are. */
+  saved: Promise<unknown> = Promise.resolve();
+  readonly #loop: Loop;
+  readonly #graph: Caller;
+  readonly #byKey: Map<string, Row>;
+  #checkpointId: string;
 
-/** Call it before the loop takes its input. */
-export async function keepUpdates(loop: Loop, graph: Caller): Promise<void> {
-  // The updates at an earlier checkpoint belong to another branch.
-  if (!loop._hasPersistedParent || loop.addressedCheckpointSuperseded) return;
-  const shown = shownIds(loop);
-  const stop = loop.checkpointPendingWrites.find(([key]) => key === LATEST_STOP)?.[2] ?? "";
-  const [named, mark] = [namedIds(loop)?.sort(), markOf(loop)];
-  const isPast = named?.every((id) => !loop._pendingInterruptIds().has(id));
-  // An update to questions that are past replaces none, since a node may have acted on that.
-  const [questions, since] = [named?.join() ?? shown, isPast ? randomId() : stop];
-  const sentTo = questions && !since ? questions : `${questions}@${since}`;
-  const firstCopy = storedUpdates(loop).find(({ write }) => write[0] === mark);
-  const isLate = firstCopy
-    ? firstCopy.sentTo !== sentTo
-    : isPast && mark && (await graph.wasWrittenEarlier?.(mark));
-  const put = loop.putWrites.bind(loop);
-  graph.sendsAllUpdatesAt = loop.checkpoint.id;
-  loop.putWrites = (taskId, given, isCached) => {
-    if (taskId !== NULL_TASK_ID || loop.checkpoint.id !== graph.sendsAllUpdatesAt) {
-      return put(taskId, given, isCached);
-    }
-    const writes = isLate ? given.filter(([it]) => it === RESUME) : [...given];
-    if (writes.length === 0) return;
-    if (mark && !isLate) writes.push([mark, true]);
-    const stored = storedUpdates(loop);
-    if (stored.some(({ write }) => isOverwrite(write[1]))) {
-      // This gives the messages their ids, which LangGraph would not do for those kept aside.
-      withoutSaving(loop, () => put(taskId, writes));
-    }
-    const isKept = (old: Update): boolean =>
-      !writes.some((it) => it[0] === old.write[0] && (old.sentTo === sentTo || !addsUp(loop, it)));
-    // A repeat keeps the place of its first copy.
-    const first = stored.findIndex((it) => it.sentTo === sentTo);
-    const later = first < 0 ? [] : stored.splice(first);
-    const added = writes.filter(([it]) => it !== RESUME).map((write) => ({ write, sentTo }));
-    const updates = [...stored.filter(isKept), ...added, ...later.filter(isKept)];
-    const marked = withSums(loop, updates).flatMap((it): PendingWrite[] => [
-      [SENT_TO, it.sentTo],
-      it.write,
-    ]);
-    put(taskId, [...writes.filter(([it]) => it === RESUME), ...marked]);
-  };
-}
-
-/**
- * An update that a channel refuses would fail every later read, so it is sent only once taken. The
- * saver is given it at once all the same, and serializes it before a reducer can change it in place.
- */
-export function saveUpdatesOnceTaken(loop: Loop, graph: Caller, onSaving: () => void): void {
-  if (!isCommand(loop.input)) return;
-  const [put, takeInput] = [loop.putWrites.bind(loop), loop._first.bind(loop)];
-  let decide: ((isTaken: boolean) => void) | undefined;
-  graph.isInputTaken = new Promise((resolve) => {
-    decide = resolve;
-  });
-  let hasUpdates = false;
-  const settle = (isTaken: boolean): void => {
-    if (decide && hasUpdates) onSaving();
-    decide?.(isTaken);
-    decide = undefined;
-  };
-  loop.putWrites = (taskId, writes, isCached) => {
-    if (!decide) return put(taskId, writes, isCached);
-    hasUpdates ||= writes.some(([channel]) => channel !== RESUME);
-    // This saves nothing, but gives the messages their ids.
-    withoutSaving(loop, () => put(taskId, writes, isCached));
-    // The saver gets copies, since a wrapper may pass them on only after the reducers have run.
-    const given = loop.checkpointPendingWrites;
-    const copies = writes.map((it) => (it[0] === RESUME ? it : copyOf(it)));
-    put(taskId, copies);
-    loop.checkpointPendingWrites = given;
-  };
-  for (const name of ["_putCheckpoint", "_emitValuesWithCheckpointMeta"] as const) {
-    const goOn = loop[name].bind(loop);
-    loop[name] = (...args) => {
-      settle(true);
-      return goOn(...args);
-    };
+  constructor(loop: Loop, graph: Caller) {
+    this.#loop = loop;
+    this.#graph = graph;
+    this.#byKey = rowsOf(loop.checkpointPendingWrites);
+    this.#checkpointId = loop.checkpoint.id;
   }
-  loop._first = async (keys) => {
+
+  /** They end with their step. */
+  get rows(): Row[] {
+    if (this.#loop.checkpoint.id !== this.#checkpointId) this.#byKey.clear();
+    this.#checkpointId = this.#loop.checkpoint.id;
+    return [...this.#byKey.values()];
+  }
+
+  get #open(): string[] {
+    return openQuestions(this.#loop.checkpointPendingWrites, this.rows);
+  }
+
+  /** @param takeInput Lets LangGraph take what is left of the `Command`. */
+  async take(command: Command, takeInput: () => Promise<void>): Promise<void> {
+    const [loop, { resume }] = [this.#loop, command];
+    // LangGraph refuses the first, and makes the second a branch that has the update.
+    if (command.graph === Command.PARENT || (resume == null && loop.addressedCheckpointSuperseded))
+      return takeInput();
+    const isStrict = loop.config.configurable?.__pregel_strict_resume === true;
+    if (resume != null && isStrict && !loop.isNested && !loop.addressedCheckpointSuperseded)
+      loop._refuseUnmatchedResume(resume);
+    const [row, earlier] = await this.#judgeAnswers(resume);
+    if (!loop._hasPersistedParent) {
+      // There is no checkpoint to revise, and LangGraph makes one that has the update.
+      await takeInput();
+      this.#checkpointId = loop.checkpoint.id;
+      if (row.reach) this.#save(this.#add(row));
+      return;
+    }
+    const given = this.#writesOf(command);
+    if (resume == null && (await this.#hasBegunRun(digestOf(given)))) {
+      loop.input = null;
+      return takeInput();
+    }
+    const isCopy = resume != null && !row.reach && Object.keys(row.answers).length === 0;
+    if (isCopy && loop.addressedCheckpointSuperseded) {
+      const advice = "the thread has gone on with this answer; to replay its step, send no input";
+      throw new Conflict(THREAD_CHANGED, advice);
+    }
+    const staysPaused = resume != null && this.#staysPaused(row, earlier);
+    const writes = given.length > 0 ? await this.#judgeUpdate(row, given, earlier) : [];
+    for (const [id, answer] of Object.entries(row.answers)) this.brought.set(id, answer);
+    for (const id of this.brought.keys()) this.unused.add(id);
+    this.wereOpen = this.#open.filter((id) => this.brought.has(id));
+    if (writes.length > 0) this.#revise(row, writes, given);
+    else if (row.reach || this.brought.size > 0) this.#save(this.#add(row));
+
+    // With no answer, LangGraph goes on to a new checkpoint if it finds an update.
+    const isInput = resume == null && given.length > 0;
+    const update = isInput ? { [NO_CHANNEL]: true } : undefined;
+    if (isInput) loop.checkpointPendingWrites.push([NULL_TASK_ID, NO_CHANNEL, true]);
+    loop.input = Object.assign(Object.create(command), { goto: [], update });
+    const { putWrites } = loop;
+    loop.putWrites = () => {};
+    await takeInput().finally(() => Object.assign(loop, { putWrites }));
+    delete loop.config.configurable?.__pregel_resume_map;
+    if (staysPaused) pause(loop);
+  }
+
+  /** For a recovery. The run may have died just short of pausing there. */
+  stopAtBreakpoint(): void {
+    const [loop, due] = [this.#loop, dueNodes(this.#loop)];
+    if (due.length === 0 || this.rows.some((it) => answersOf(it).length > 0)) return;
+    if (namesAny(loop.interruptBefore, due) || namesAny(loop.interruptAfter, lastNodes(loop)))
+      pause(loop);
+  }
+
+  /** An answer that was meant for something before a breakpoint must not pass it. */
+  #staysPaused(row: Row, earlier: Row[]): boolean {
+    const [{ rows }, { interruptBefore }] = [this, this.#loop];
+    if (row.reach || this.#open.length > 0) return false;
+    const isPlain = row.plain.length > 0;
+    if (rows.at(-1)?.over && !isPlain) return true;
+    const isOfThisStep = isPlain
+      ? earlier.length === rows.length
+      : row.questions.some((id) => rowThatAnswers(rows, id));
+    return !isOfThisStep && namesAny(interruptBefore, dueNodes(this.#loop));
+  }
+
+  /** Whether a `Command` with this update and no answer began a run that has not ended or paused. */
+  async #hasBegunRun(digest: string | undefined): Promise<boolean> {
+    const loop = this.#loop;
+    if (this.rows.length > 0 || this.#open.length > 0 || dueNodes(loop).length === 0) return false;
+    let { source } = loop.checkpointMetadata;
+    for await (const step of ancestors(loop, (it) => !isEdit(it))) {
+      const last = [...rowsOf(step.pendingWrites ?? []).values()].at(-1);
+      if (source === "input" || last) {
+        return (
+          source === "input" && last?.questions.length === 0 && last.update.includes(`${digest}`)
+        );
+      }
+      source = step.metadata?.source ?? source;
+    }
+    return false;
+  }
+
+  /** The last row with an answer, of the steps that have led here since an input or an edit. */
+  async #ledHere(): Promise<Row | undefined> {
+    if (this.#loop.addressedCheckpointSuperseded || this.rows.some((it) => it.over)) return;
+    for await (const step of ancestors(this.#loop, (it) => it?.source === "loop")) {
+      const rows = [...rowsOf(step.pendingWrites ?? []).values()];
+      const last = rows.findLast((it) => answersOf(it).length > 0);
+      if (last) return last;
+    }
+    return undefined;
+  }
+
+  /** Gives the new row, with only its new answers, and the rows that it may be a repeat of. */
+  async #judgeAnswers(resume: unknown): Promise<[Row, Row[]]> {
+    const [rows, open, row] = [this.rows, this.#open, emptyRow()];
+    if (resume == null) return [row, rows];
+    const [answer, isPlain] = [copyOf(resume), !isById(resume)];
+    row.questions = isPlain ? open : Object.keys(answer);
+    if (isPlain) row.plain = [answer];
+    if (isPlain && open.length === 0) {
+      const own = rows.findLast((it) => it.reach || Object.keys(it.answers).length > 0);
+      // A run that went on with this answer may have failed in a later step.
+      const last = own ?? (await this.#ledHere());
+      if (last && answersOf(last).every((it) => isSame(it, answer)))
+        return [{ ...row, questions: last.questions }, own ? rows : [last, ...rows]];
+      if (own) throw answerInUse();
+      return [{ ...row, reach: "next" }, rows];
+    }
+    const isPast = row.questions.some((id) => !open.includes(id) && !rowThatAnswers(rows, id));
+    const earlier = [...((isPast && (await this.#graph.earlierRows?.())) || []), ...rows];
+    for (const id of row.questions) {
+      const [given, first] = [isPlain ? answer : Object(answer)[id], rowThatAnswers(earlier, id)];
+      if (given === undefined) throw new TypeError(`the answer to ${id} is undefined`);
+      if (!first) row.answers[id] = given;
+      else if (!isSame(first.answers[id], given)) throw answerInUse();
+    }
+    return [row, earlier];
+  }
+
+  /** Gives those of the writes that are to be applied. */
+  async #judgeUpdate(row: Row, writes: PendingWrite[], earlier: Row[]): Promise<PendingWrite[]> {
+    const [loop, digest] = [this.#loop, digestOf(writes)];
+    if (legacyUpdates(loop.checkpointPendingWrites).length > 0) {
+      throw new Rejected(
+        BRANCH_NEEDED,
+        "an earlier release has stored an update at this checkpoint; make a branch with updateState first",
+      );
+    }
+    if (!digest) return writes;
+    Object.assign(row, { update: [digest], nodes: dueNodes(loop).join() });
+    const hasSameUpdate = (it: Row): boolean => it.update.includes(digest);
+    const hasSameQuestions = (it: Row): boolean =>
+      row.questions.length > 0
+        ? it.questions.some((id) => row.questions.includes(id))
+        : it.questions.length === 0 && !it.over;
+    const wholeValues = writes.filter((it) => !addsUp(loop, it) && !it[0].startsWith(GOTO));
+    const first = earlier.findLast((it) => hasSameUpdate(it) && hasSameQuestions(it));
+    if (first) {
+      // A late copy must not set back what the answer to a later question has set.
+      const latest = this.rows.at(-1);
+      return latest && latest !== first && hasSameQuestions(latest) ? wholeValues : [];
+    }
+    const isKnown = (id: string): boolean => this.#open.includes(id) || !(id in row.answers);
+    if (
+      row.questions.length > 0 &&
+      !row.questions.some(isKnown) &&
+      !isEdit(loop.checkpointMetadata)
+    ) {
+      const why = "the thread no longer has this question, so the update is not applied either";
+      throw new Conflict(THREAD_CHANGED, why);
+    }
+    if (answersOf(row).length === 0 || this.rows.some(hasSameUpdate)) return writes;
+    // After an edit the question has another id, so only the state can tell a repeat.
+    for await (const { pendingWrites = [] } of ancestors(loop, isEdit)) {
+      const rows = [...rowsOf(pendingWrites).values()].filter((it) => !it.over);
+      const twin = rows.findLast(
+        (it) => hasSameUpdate(it) && (it.nodes ?? row.nodes) === row.nodes,
+      );
+      if (!twin) continue;
+      row.left = this.#left(writes);
+      if (twin.left === row.left) return wholeValues;
+      throw new Rejected(
+        "UPDATE_IN_DOUBT",
+        "the same update came before the thread was edited, and the edit has changed its fields; " +
+          "send the answer alone, and make any change with updateState",
+      );
+    }
+    return writes;
+  }
+
+  #writesOf({ goto, update }: Command): PendingWrite[] {
+    const loop = this.#loop;
+    if (update && typeof update !== "object") throw new TypeError("an update must be an object");
+    const targets = [goto ?? []].flat() as (string | Send)[];
+    const writes: PendingWrite[] = [
+      ...targets.map(
+        (it): PendingWrite => (typeof it === "string" ? [GOTO + it, "__start__"] : [TASKS, it]),
+      ),
+      ...(Array.isArray(update) ? update : Object.entries(update ?? {})),
+    ];
+    // This gives the messages their ids, and under this durability it saves nothing.
+    const { durability, checkpointPendingWrites } = loop;
     try {
-      await takeInput(keys);
-      settle(true);
+      Object.assign(loop, { durability: "exit" }).putWrites(NO_CHANNEL, writes);
+      // It also takes untracked values out of a `Send`.
+      const sends = loop.checkpointPendingWrites.filter(
+        ([it, to]) => it === NO_CHANNEL && to === TASKS,
+      );
+      return writes.map((it) => (it[0] === TASKS ? [TASKS, sends.shift()?.[2]] : it));
     } finally {
-      settle(false);
+      Object.assign(loop, { durability, checkpointPendingWrites });
     }
-  };
-}
+  }
 
-export function noteStops(loop: Loop, save: Save): void {
-  const [shown, finish] = [shownIds(loop), loop.finishAndHandleError.bind(loop)];
-  loop.finishAndHandleError = (error) => {
-    const isNeeded = storedUpdates(loop).length > 0 && shownIds(loop) === shown;
-    const hasStopped = error === undefined || isGraphInterrupt(error);
-    if (hasStopped && isNeeded) save(LATEST_STOP, [[RESUME, randomId()]]);
-    return finish(error);
-  };
-}
+  #revise(row: Row, writes: PendingWrite[], given: PendingWrite[]): void {
+    const [loop, saver] = [this.#loop, this.#loop.checkpointer];
+    if (!saver) return;
+    const revision = new Revision(loop.checkpoint, saver);
+    // A `Send` is named by its place, so one that replaced another would get that one's results.
+    const all = [...dueSends(loop).map((it): PendingWrite => [TASKS, it]), ...writes];
+    for (const name of new Set(writes.map(([it]) => it))) {
+      const channel = loop.channels[name];
+      if (channel) revision.apply(name, channel, all);
+    }
+    loop.checkpointPreviousVersions = { ...loop.checkpoint.channel_versions };
+    row.left = this.#left(given);
+    const { checkpointConfig: config, prevCheckpointConfig: parent } = loop;
+    const isAnswer = writes === given && Object.keys(row.answers).length > 0;
+    const at = { config, parent, metadata: loop.checkpointMetadata, isAnswer };
+    this.#track(
+      loop.checkpoint.id,
+      revision.saver(saver, this.#graph, at, [[this.#add(row), row]]),
+    );
+  }
 
-function withoutSaving(loop: Loop, put: () => void): void {
-  const { durability } = loop;
-  loop.durability = "exit";
-  try {
-    put();
-  } finally {
-    loop.durability = durability;
+  #left(writes: PendingWrite[]): string | null {
+    const added = writes.filter((it) => addsUp(this.#loop, it) && it[0] !== TASKS);
+    const channels = added.map(([name]) => this.#loop.channels[name]);
+    return digestOf(channels.map((it) => it?.isAvailable() && it.get())) ?? null;
+  }
+
+  /** Gives the digest that is kept for an earlier release's question. It keeps the first one. */
+  keptValue(id: string, digest: string | undefined): string | undefined {
+    const row = rowThatAnswers(this.rows, id);
+    if (row && digest && !row.values?.[id])
+      this.#change(row, { values: { ...row.values, [id]: digest } });
+    return row?.values?.[id];
+  }
+
+  /** Whether only this release has had the answer to a question. */
+  isNew(id: string): boolean {
+    const first = [...this.#byKey].find(([, it]) => Object.hasOwn(it.answers, id));
+    return first !== undefined && first[0] !== `${COMMAND}0`;
+  }
+
+  /** Gives this run's answer to the question that an edit has put in the place of its own. */
+  rename(old: string, id: string): void {
+    const row = rowThatAnswers(this.rows, old);
+    this.wereOpen = this.wereOpen.filter((it) => it !== old);
+    if (!row || id === old) return;
+    this.unused.delete(old);
+    this.unused.add(id);
+    this.bind(row, id, row.answers[old]);
+  }
+
+  /** Lets a question take an answer that named none, or that named it by an id from before an edit. */
+  bind(row: Row, id: string, answer: unknown): void {
+    row.questions = [...row.questions, id];
+    this.#change(row, { answers: { ...row.answers, [id]: answer }, reach: null });
+  }
+
+  /** For an answer that no code has seen. Its question is then open again. */
+  withdraw(id: string): void {
+    const row = rowThatAnswers(this.rows, id);
+    if (!row) return;
+    const answers = Object.entries(row.answers).filter(([it]) => it !== id);
+    this.#change(row, { answers: Object.fromEntries(answers), plain: [] });
+  }
+
+  /** Call it if the run stops with no error. The next plain answer is then no repeat. */
+  noteStop(isPaused: boolean): void {
+    const { rows } = this;
+    const last = rows.at(-1);
+    const isUnused = last && this.unused.size > 0;
+    // With no error, a question that holds the time would be asked for ever, unnoticed.
+    if (isUnused && this.#open.length > 0) this.#graph.run.complaint ??= questionChanged();
+    if (!last && isPaused && this.#open.length === 0)
+      this.#save(this.#add({ ...emptyRow(), over: true }));
+    if (!last || last.over) return;
+    const waiting = rows.find((it) => it.reach);
+    if (waiting && waiting !== last) this.#change(waiting, { reach: null });
+    if (waiting || this.#open.length === 0) this.#change(last, { reach: null, over: true });
+  }
+
+  #add(row: Row): string {
+    const key = COMMAND + (this.#byKey.size + Number(!this.#byKey.has(`${COMMAND}0`)));
+    this.#byKey.set(key, row);
+    return key;
+  }
+
+  #change(row: Row, change: Partial<Row>): void {
+    Object.assign(row, change);
+    for (const [key, it] of this.#byKey) if (it === row) this.#save(key);
+  }
+
+  #save(key: string): void {
+    const { checkpointer, checkpointConfig } = this.#loop;
+    const write: PendingWrite = [RESUME, { ...this.#byKey.get(key) }];
+    this.#track(key, async () => checkpointer?.putWrites(checkpointConfig, [write], key));
+  }
+
+  #track(key: string, save: () => Promise<unknown>): void {
+    this.saved = this.#graph.outbox.inOrder(key, save);
+    this.#loop._trackCheckpointerPromise(this.saved);
   }
 }
 
-function shownIds(loop: Loop): string {
-  return [...loop._pendingInterruptIds()].sort().join();
+export function isSame(a: unknown, b: unknown): boolean {
+  const digest = digestOf(a);
+  return digest ? digest === digestOf(b) : isDeepStrictEqual(a, b);
 }
 
-function storedUpdates(loop: Loop): Update[] {
-  const updates: Update[] = [];
-  let sentTo: unknown = null;
-  for (const [taskId, channel, value] of loop.checkpointPendingWrites) {
-    if (taskId !== NULL_TASK_ID || channel === RESUME) continue;
-    if (channel === SENT_TO) sentTo = value;
-    else if (channel === SUMMED) updates.push({ write: value as PendingWrite, sentTo });
-    else if (sentTo !== SUM) updates.push({ write: [channel, value], sentTo });
-  }
-  return updates;
-}
-
-/**
- * A channel ignores what follows an `Overwrite` in one step, so it is given their sum. The updates
- * themselves are then kept aside, since a repeat may yet replace one.
- */
-function withSums(loop: Loop, updates: Update[]): Update[] {
-  const sums = new Map<string, Update>();
-  for (const {
-    write: [name, value],
-    sentTo,
-  } of updates) {
-    if (!isOverwrite(value)) continue;
-    const terms = updates.filter(({ write }) => write[0] === name);
-    if (terms.every((it) => it.sentTo === sentTo)) continue;
-    const channel = loop.channels[name]?.fromCheckpoint();
-    for (const { write } of terms) channel?.update([copyOf(write[1])]);
-    sums.set(name, { write: [name, new Overwrite(channel?.get())], sentTo: SUM });
-  }
-  const aside = (it: Update): Update => ({ ...it, write: [SUMMED, it.write] });
-  return [...updates.map((it) => (sums.has(it.write[0]) ? aside(it) : it)), ...sums.values()];
-}
-
-function isOverwrite(value: unknown): boolean {
-  return OVERWRITE in Object(value) || Object(value).type === OVERWRITE;
-}
-
-function addsUp(loop: Loop, [channel, value]: PendingWrite): boolean {
-  return (
-    !isOverwrite(value) && ADDING_CHANNELS.includes(loop.channels[channel]?.lc_graph_name ?? "")
+export function answerInUse(): Rejected {
+  return new Rejected(
+    "ANSWER_IN_USE",
+    "the question has another answer, on which the run may have acted; send that answer or no " +
+      "input, or begin the step again with updateState",
   );
+}
+
+function questionChanged(): Rejected {
+  return new Rejected(
+    "QUESTION_CHANGED",
+    "the answer was to another question than the thread now shows; answer that one, with no " +
+      "update. If a question holds a time, a random id or a model's draft, compute that in a task, " +
+      "or leave it out of the comparison with the saver's option questionKey",
+  );
+}
+
+function emptyRow(): Row {
+  return {
+    ...{ questions: [], answers: {}, plain: [], reach: null },
+    ...{ update: [], nodes: null, left: null, over: false },
+  };
+}
+
+function answersOf({ plain, answers }: Row): unknown[] {
+  return [...plain, ...Object.values(answers)];
+}
+
+function isById(answer: NonNullable<unknown>): boolean {
+  const keys = typeof answer === "object" ? Object.keys(answer) : [];
+  return keys.length > 0 && keys.every((key) => /^[0-9a-f]{32}$/.test(key));
+}
+
+export function addsUp(loop: Pick<Loop, "channels">, [channel, value]: PendingWrite): boolean {
+  const isOverwrite = OVERWRITE in Object(value) || Object(value).type === OVERWRITE;
+  return !isOverwrite && ADDING_CHANNELS.includes(loop.channels[channel]?.lc_graph_name ?? "");
+}
+
+function pause(loop: Loop): never {
+  loop.status = "interrupt_before";
+  throw new GraphInterrupt();
+}
+
+function namesAny(stops: Loop["interruptBefore"], nodes: string[]): boolean {
+  return nodes.some((it) => stops === "*" || stops?.includes(it));
+}
+
+/** Those that ran in the step before this one, by the versions that they have seen. */
+function lastNodes({ checkpoint: { versions_seen: seen }, nodes }: Loop): string[] {
+  const latest = (node: string): number =>
+    Math.floor(Math.max(0, ...Object.values(seen[node] ?? {}).map(Number)));
+  const last = Math.max(1, ...Object.keys(nodes).map(latest));
+  return Object.keys(nodes).filter((it) => it !== START && latest(it) === last);
+}
+
+function dueSends({ channels }: Loop): Send[] {
+  return channels[TASKS]?.isAvailable() ? (channels[TASKS].get() as Send[]) : [];
+}
+
+function dueNodes(loop: Loop): string[] {
+  const isTriggered = (name: string): boolean | undefined =>
+    loop.nodes[name]?.triggers.some((it) => loop.channels[it]?.isAvailable());
+  const names = [
+    ...Object.keys(loop.nodes).filter(isTriggered),
+    ...dueSends(loop).map((it) => it.node),
+  ];
+  return names.sort();
 }

@@ -3,4 +3,7 @@
  *
  * It is a plain `require`, so that a bundler resolves it as it does the program's own.
  */
-module.exports = (): unknown => require("@langchain/langgraph/pregel");
+module.exports = (): unknown => ({
+  ...require("@langchain/langgraph/pregel"),
+  ...require("@langchain/langgraph/prebuilt"),
+});

@@ -1,24 +1,71 @@
-/** Digests that are equal for what a caller sends and for its repeat, in any process. */
+/** Digests that are equal for a value, its repeat in any process, and its copy from the serializer. */
 
 import { createHash } from "node:crypto";
-import { BaseMessage } from "@langchain/core/messages";
+import { type AIMessage, BaseMessage } from "@langchain/core/messages";
 
-/** Undefined for a value that is circular, or too large for one string. */
-export function digestOf(value: unknown): string | undefined {
-  try {
-    const text = JSON.stringify(value, comparable);
-    return createHash("sha256").update(text).digest("hex").slice(0, 32);
-  } catch {
-    return undefined;
+const ROLES = ["user", "human", "assistant", "ai", "system", "developer", "tool"];
+
+/**
+ * Undefined for a value that is too large for one string, or is circular and no call's argument.
+ *
+ * @param objects For a call's arguments. It is given the functions and the instances of classes, which
+ *   may hold more than JSON shows. In a circular value those are not read, since a client is one.
+ */
+export function digestOf(value: unknown, objects?: unknown[]): string | undefined {
+  const known = objects?.length ?? 0;
+  for (const seen of objects ? [undefined, new Map<unknown, number>()] : [undefined]) {
+    try {
+      const text = JSON.stringify([value], comparable(new WeakMap(), objects, seen));
+      return createHash("sha256").update(text).digest("hex").slice(0, 32);
+    } catch {
+      // The first pass fails at a circle, after it has read what the second does not.
+      objects?.splice(known);
+    }
   }
+  objects?.push(value);
+  return undefined;
 }
 
-function comparable(this: Record<string, unknown>, key: string, value: unknown): unknown {
-  const given = this[key];
-  // LangGraph gives an id to a message that has none, so a repeat may have one.
-  if (BaseMessage.isInstance(given) && given.type !== "remove") {
-    return { ...given.toDict().data, type: given.type, id: undefined };
-  }
-  if (value instanceof Map || value instanceof Set) return [...value];
-  return typeof value === "bigint" ? String(value) : value;
+/**
+ * @param sorted Has one copy of each object, so that `JSON.stringify` still finds a circle.
+ * @param seen For a circular value: the number of each object, which stands for it from then on.
+ */
+function comparable(
+  sorted: WeakMap<object, object>,
+  objects?: unknown[],
+  seen?: Map<unknown, number>,
+) {
+  return function (this: Record<string, unknown>, key: string, value: unknown): unknown {
+    const given = this[key];
+    if (seen?.has(given)) return { "[seen]": seen.get(given) };
+    if (Object(given) === given) seen?.set(given, seen.size);
+    // LangGraph gives an id to a message that has none, so a repeat has another.
+    if (BaseMessage.isInstance(given) && given.type !== "remove") {
+      const { type, name, content, additional_kwargs, tool_calls } = given as AIMessage;
+      const { tool_call_id, artifact, status, role, metadata, invalid_tool_calls } = Object(given);
+      const ofItsKind = { tool_call_id, artifact, status, role, metadata, invalid_tool_calls };
+      return [type, name, content, additional_kwargs, tool_calls, ofItsKind];
+    }
+    // The serializer gives a `Buffer` back as its JSON.
+    const isBuffer =
+      Object(value).type === "Buffer" && `${Object.keys(Object(value))}` === "type,data";
+    const bytes = isBuffer ? Object(value).data : value instanceof Uint8Array && value;
+    if (bytes) return Buffer.from(bytes).toString("base64");
+    // These keep their data in no field that JSON shows.
+    if ([Map, Set, URLSearchParams, Headers].some((kind) => value instanceof kind))
+      return [...Object(value)];
+    if (value instanceof ArrayBuffer) return new Uint8Array(value);
+    if (value instanceof Error) return value.message;
+    if (typeof value === "bigint" || value instanceof RegExp) return String(value);
+    if (typeof value === "function") objects?.push(value);
+    if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
+    // A node's config is no data, and differs in each run.
+    if (Object(value).configurable?.__pregel_task_id) return "config";
+    const isInstance = ![null, Object.prototype].includes(Object.getPrototypeOf(value));
+    if (isInstance && objects?.push(value) && seen) return null;
+    const isMessage = ROLES.includes(Object(value).role) && "content" in value;
+    const entries = Object.entries(value).filter(([name]) => !(isMessage && name === "id"));
+    entries.sort(([a], [b]) => (a < b ? -1 : 1));
+    return sorted.get(value) ?? sorted.set(value, Object.fromEntries(entries)).get(value);
+  };
 }

@@ -1,321 +1,295 @@
 /**
- * Lets an answer reach only a question that the thread showed when the answer was given.
+ * Gives each `interrupt` the answer that a `Command`'s row has for that very question.
  *
- * LangGraph gives a plain `Command({ resume })` to whichever `interrupt` comes first, and offers it
- * again to each later run of that step. But a subgraph, a task and the root save separately. If a
- * worker dies between those saves, the root still shows a question that the others have left
- * behind, and the first `interrupt` to come is one that nobody has seen. Here that one gets no
- * answer, so it is asked.
+ * LangGraph names a question by its task and its number, and gives a plain answer to whichever comes
+ * first. So a "yes" could reach a new draft, a parallel branch, or a question that nobody has seen.
+ * Here a question's id says where it was asked and what it asked. The one rule is that an answer goes
+ * only to a question that equals the one it was given to. Any other question is asked, even if an
+ * update or an edit is why it differs.
  *
- * An answer to a thread that shows no question, as at a breakpoint, goes to the next one. So does
- * one to a subgraph that was replayed, whose questions have new ids. For an edited one see
- * `edits.ts`. Such an answer is open until a question takes it. That is saved before anything else,
- * so no later run can get past that question and still find the answer open.
+ * An edit renames a step's tasks, so then the answer goes to the equal question of the same node. If
+ * the thread has shown no question, as at a breakpoint, it goes to the next.
  */
 
-import { isDeepStrictEqual } from "node:util";
 import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
-import { interrupt, isCommand, isGraphInterrupt } from "@langchain/langgraph";
-import { ERROR, INTERRUPT } from "@langchain/langgraph-checkpoint";
+import { interrupt, isGraphInterrupt, isInvalidResume } from "@langchain/langgraph";
+import { type CheckpointPendingWrite, INTERRUPT } from "@langchain/langgraph-checkpoint";
 import { Rejected } from "../errors.js";
-import type { Answers, Save } from "./answers.js";
+import type { Attempt } from "./attempts.js";
+import type { ToolScope } from "./calls.js";
+import { answerInUse, type Commands, isSame } from "./commands.js";
+import { copyOf } from "./copies.js";
 import { digestOf } from "./digests.js";
-import { type BeforeEdit, beforeEdit } from "./edits.js";
-import { type Loop, NULL_TASK_ID, RESUME, type Task } from "./private-types.js";
-import { wasEdited } from "./resuming.js";
+import { ancestors, isEdit } from "./edits.js";
+import { withLegacyAnswer } from "./legacy.js";
+import { questionAbove } from "./peek.js";
+import type { Loop, Task } from "./private-types.js";
+import { openQuestions, rowsOf } from "./rows.js";
 
-// In a config: the run's `Questions`.
+// In a config: the `Questions` of the graph that it was made for.
 const QUESTIONS = Symbol("roost.questions");
-// In a config: whether the next question of its graph may take the plain answer, whatever its id.
-// In an edited subgraph it is a `BeforeEdit`, which decides.
-const OPEN = Symbol("roost.open");
-// In a config: the answered question is that of another task than the one which it comes from.
-const BYSTANDER = Symbol("roost.bystander");
-// The id of the root's write that has the latest plain answer, and the ids of its questions.
-const PLAIN_ANSWER = "plain-answer";
-// Among those ids: the next question of an edited or replayed subgraph.
-const NEXT = "next";
-// With a task's id, these make the ids of writes that say how it failed after an answer.
-// The first is true until the task runs again. The second has the count of the task's answers, and
-// the digest of the last as it was given.
-const [FAILED_ALONE, HAS_CALLED] = ["failed-alone:", "has-called:"];
+// In a task's config: a digest of the nodes and calls that lead to it, which no edit changes.
+const NODE = Symbol("roost.node");
+// In place of the id of an answer that named no question.
+const PLAIN = "plain";
+// In a namespace: a task's id.
+const TASK_ID = /(?<=:)[0-9a-f-]{36}/g;
 
-type Kept = [ids: string[], answer: unknown];
+/** A tool call, or else its task's own code. */
+export interface Asker {
+  /** Its name and its input. */
+  tool?: readonly [string, string] | undefined;
+  scope?: ToolScope | undefined;
+  /** The questions that its neighbours asked before they finished. */
+  passedOver?: string[];
+  attempt?: Attempt | undefined;
+  /** Other tools are at work, which may yet come to the question that has been answered. */
+  isRacing?: boolean | undefined;
+}
 
+// An id has digests of its task, of its node, and of its value with its tool and a count of the equal
+// questions before it.
+const taskOf = (id: string): string => id.slice(0, 12);
+const nodeOf = (id: string): string => id.slice(12, 20);
+const nodeAndValueOf = (id: string): string => id.slice(12);
+const hex = (value: unknown, digits: number): string => `${digestOf(value)}`.slice(0, digits);
+
+/** One call of `interrupt`. */
+interface Asking {
+  scope: ToolScope | undefined;
+  /** Its task's namespace, or what is the same of that in every run. */
+  place: string;
+  /** A digest. */
+  value: string;
+  id: string;
+  /** The answers that an earlier release has given its task, which are known only by number. */
+  counted: unknown[];
+  /** The questions that its task had last asked. */
+  shown: { id?: string; value?: unknown }[];
+  taken: Set<string>;
+}
+
+/** Those of one call of a graph or a subgraph. */
 export class Questions {
-  /** The ids of those that the plain answer, new or stored, was given to. */
-  readonly #answered: Set<string>;
-  /** Whether this run has brought the answer. */
-  readonly #isNew: boolean;
-  readonly #given: unknown;
-  /** Those of this run's answers, from before a node could change them in place. */
-  readonly #digests: Map<unknown, string | undefined>;
-  /** The ids of those that an earlier run's plain answer was given to. */
-  readonly #answeredEarlier: string[];
-  readonly #store: (() => Promise<void>) | undefined;
-  #isTaken = false;
-  /** The graph that has been given a new answer, until that is saved. */
-  #unsavedIn: Loop | undefined;
-  /** The latest change of `#answered`, while it is being saved. */
-  #binding: Promise<void> | undefined;
+  readonly #loop: Loop;
+  /** This graph's own, and those of the graphs that it runs inside. */
+  readonly #commands: Commands[];
+  /** Set inside a subgraph that is never saved: a name for each task that is the same in every run. */
+  readonly #lastingNames: Map<string, string> | undefined;
+  readonly #reach: Commands[];
+  #firstStep: number | undefined;
+  readonly #key: (value: unknown) => unknown;
+  /** It began from an edit, or runs inside a subgraph that did. */
+  #isEdited: boolean;
+  /** If there are any, only the equal of one of these may take an answer that named no question. */
+  #meant: string[];
 
   /** Call it before the loop takes its input. */
-  static async bind(loop: Loop, save: Save): Promise<void> {
+  constructor(loop: Loop, own: Commands | undefined, key?: (value: unknown) => unknown) {
     const configurable = Object(loop.config.configurable);
-    const inherited: Questions | undefined = configurable[QUESTIONS];
-    if (!loop.isNested || answerOf(loop) != null)
-      configurable[QUESTIONS] = new Questions(loop, save);
-    else if (inherited && asksUnderNewIds(loop)) await inherited.#openTo(loop);
+    const outer: Questions | undefined = loop.isNested ? configurable[QUESTIONS] : undefined;
+    this.#key = key ?? (outer ? outer.#key : (value) => value);
+    this.#isEdited = outer ? outer.#isEdited : false;
+    this.#meant = outer ? outer.#meant : [];
+    this.#loop = loop;
+    this.#commands = [...(own ? [own] : []), ...(outer ? outer.#commands : [])];
+    this.#reach = [...(own ? [own] : []), ...(outer ? outer.#reaching : [])];
+    this.#lastingNames = outer && (outer.#lastingNames ?? (own ? undefined : new Map()));
+    if (this.#commands.length > 0) configurable[QUESTIONS] = this;
   }
 
-  static withholdStrayAnswers(task: Task): void {
-    dropAnswerToEarlierId(task);
-    const questions: Questions | undefined = Object(task.config.configurable)[QUESTIONS];
-    if (questions) questions.#withholdFrom(task);
+  /** Those whose answer may be bound. One for any question ends with a first step, as in LangGraph. */
+  get #reaching(): Commands[] {
+    return this.#loop.step === this.#firstStep || this.#meant.length > 0 ? this.#reach : [];
   }
 
-  /**
-   * A task that fails keeps its last answer, yet the thread shows that question again. So another
-   * answer to it takes the place of the first. That is refused unless the task is known to have
-   * called no task or subgraph, since those keep what they did for the first answer. Call it once
-   * stray answers are withheld.
-   */
-  static replaceFailedAnswer(
-    loop: Loop,
-    { id, writes, config }: Task,
-    save: Save,
-  ): Rejected | undefined {
-    const configurable = Object(config.configurable);
-    const answers: unknown[] = configurable.__pregel_scratchpad.resume;
-    if (answers.length === 0 || writes.length > 0) return;
-    if (!loop.checkpointPendingWrites.some((it) => it[0] === id && it[1] === ERROR)) return;
-    const asked = questionId(configurable.checkpoint_ns, answers.length - 1);
-    if (!askedBy(loop, id).includes(asked)) return;
-    const byId = configurable.__pregel_resume_map ?? {};
-    const plain: Questions | undefined = configurable[QUESTIONS];
-    const given = asked in byId ? byId[asked] : plain ? plain.#newAnswerTo(asked) : undefined;
-    if (given === undefined || isDeepStrictEqual(given, answers.at(-1))) return;
-    // The stored answer has been through the serializer, and its node may have changed it.
-    const [digest, called] = [digestOf(given), noted(loop, HAS_CALLED + id)];
-    const isAsNoted = isDeepStrictEqual(called, [answers.length, digest]);
-    if (digest && (digest === digestOf(answers.at(-1)) || isAsNoted)) return;
-    if (called || !hasFailedAlone(loop, id)) {
-      return new Rejected(
-        "ANSWER_IN_USE",
-        "the node has failed after another answer, on which its tasks or subgraphs may have " +
-          "acted; send that answer or no input, or begin the node again with updateState",
-      );
+  /** Resolves once every answer that a question has taken is stored under that question's id. */
+  get saved(): Promise<unknown> {
+    return Promise.allSettled(this.#commands.map((it) => it.saved));
+  }
+
+  /** Call it once the loop has its input. */
+  async begin(): Promise<void> {
+    const loop = this.#loop;
+    this.#firstStep = loop.step;
+    this.#isEdited ||= loop.isNested && isEdit(loop.checkpointMetadata);
+    let shown = lastShown(loop.checkpointPendingWrites);
+    // A subgraph's last question may have had its answer, in its parent's rows, and not be shown.
+    // So what the thread shows counts, unless the caller has named the checkpoint that asked.
+    const isReplay = !loop._loadedLatest && shown.length > 0;
+    if (!this.#isAnswerFree || (!isReplay && this.#meant.length > 0)) return;
+    for await (const { pendingWrites = [] } of shown.length > 0 ? [] : ancestors(loop, isEdit)) {
+      shown = lastShown(pendingWrites);
+      if (shown.length > 0) break;
     }
-    answers.pop();
-    save(id, [[RESUME, [...answers]]]);
-    if (asked in byId) answers.push(given);
+    // Nothing says which of several it is for, so it is for none.
+    if (shown.length > 0) this.#meant = shown.length > 1 ? [""] : shown;
+  }
+
+  get #isAnswerFree(): boolean {
+    return this.#reaching.some(({ rows }) => rows.some((it) => it.reach));
+  }
+
+  /** Gives a function through which each attempt of the task must run. */
+  prepare(task: Task, asker = (): Asker => ({})): <T>(attempt: () => Promise<T>) => Promise<T> {
+    if (this.#commands.length === 0) return (attempt) => attempt();
+    const configurable = Object(task.config.configurable);
+    const { __pregel_scratchpad: scratchpad, checkpoint_ns: ns } = configurable;
+    const node = hex([configurable[NODE], ns.replace(TASK_ID, ""), task.path?.slice(0, 3)], 8);
+    configurable[NODE] = node;
+    this.#lastingNames?.set(task.id, JSON.stringify([this.#loop.step, task.path?.slice(1, 3)]));
+    const place = ns.replace(TASK_ID, (id: string) => this.#lastingNames?.get(id) ?? id);
+    const writes = this.#loop.checkpointPendingWrites;
+    const counted = withLegacyAnswer(writes, task.id, scratchpad.resume);
+    const shown = writes.flatMap(([id, to, it]) =>
+      id === task.id && to === INTERRUPT ? Object(it) : [],
+    );
+    const isRefused = task.writes.length === 0 && this.#withdrawContrary(place, counted);
+    if (task.writes.length === 0) this.#carryOver(hex(place, 12), node);
+    return async (attempt) => {
+      const taken = new Set<string>();
+      const [counts, unchecked] = [new Map<string, number>(), new Set<string>()];
+      const unanswered = new Map<string | undefined, (value: unknown) => string>();
+      let [number, resume]: [number, object] = [-1, []];
+      // Each `interrupt` adds 1 to the counter, and then looks for that place among the answers.
+      const roostAsks = (next: number): void => {
+        if (next < 0) return;
+        const { tool, scope, passedOver = [], attempt: asks, isRacing } = asker();
+        for (const id of passedOver) taken.add(id);
+        const idOf = (value: unknown): string => {
+          const what = hex([this.#key(value), tool, scope?.position], 32);
+          for (let count = counts.get(what) ?? 0; ; count++) {
+            const id = hex(place, 12) + node + hex([what, count], 12);
+            counts.set(what, count + 1);
+            if (!taken.has(id)) return id;
+          }
+        };
+        const mayHaveAnswer = counted.length > 0 || this.#mayAnswer(place, taken);
+        const seen = mayHaveAnswer ? questionAbove("roostAsks") : [];
+        const [value] = seen ?? asks?.refusable(refuseUnseen) ?? refuseUnseen();
+        const asked = mayHaveAnswer ? idOf(value) : undefined;
+        const asking = { place, counted, shown, taken, scope };
+        const [id, answer, isOld] =
+          (asked && this.#answerTo({ ...asking, id: asked, value: this.#digest(value) })) || [];
+        if (!id && isRacing && !scope) for (const it of this.#commands) it.unused.clear();
+        number = id ? 0 : unanswered.size;
+        resume = { length: number };
+        if (!id) return void unanswered.set(questionId(ns, number), asked ? () => asked : idOf);
+        for (const it of this.#commands) it.unused.delete(id);
+        for (const it of [taken, unchecked, scope?.answered]) it?.add(id);
+        if (scope && !isOld) scope.hasNewAnswer = true;
+        // It checks the answer, and then takes the slice that it is to save.
+        resume = { length: 1, 0: copyOf(answer), slice: () => unchecked.delete(id) && counted };
+      };
+      Object.defineProperties(scratchpad, {
+        interruptCounter: { get: () => number, set: roostAsks, configurable: true },
+        resume: { get: () => resume, configurable: true },
+        nullResume: { value: undefined },
+      });
+      try {
+        if (isRefused) throw answerInUse();
+        return await attempt();
+      } catch (error) {
+        for (const id of isInvalidResume(error) ? unchecked : []) {
+          for (const it of this.#commands) it.withdraw(id);
+        }
+        for (const it of isGraphInterrupt(error) ? error.interrupts : []) {
+          Object.assign(it, { id: unanswered.get(it.id)?.(it.value) ?? it.id });
+        }
+        throw error;
+      } finally {
+        await this.saved;
+      }
+    };
+  }
+
+  get #stored(): Map<string, unknown> {
+    const rows = this.#commands.flatMap((it) => it.rows);
+    return new Map(rows.flatMap((it) => Object.entries(it.answers)));
+  }
+
+  #digest(value: unknown): string {
+    return hex(this.#key(value), 32);
+  }
+
+  #mayAnswer(place: string, taken: Set<string>): boolean {
+    const ids = [...this.#stored.keys()];
+    const isOwn = (id: string): boolean => taskOf(id) === hex(place, 12) && !taken.has(id);
+    return this.#isAnswerFree || ids.includes(questionId(place, 0)) || ids.some(isOwn);
+  }
+
+  /** Gives an answer with the id under which it is stored, and whether an earlier release had it. */
+  #answerTo(asking: Asking): [string, unknown, boolean?] | undefined {
+    const [{ id: asked, counted, taken, scope }, stored] = [asking, this.#stored];
+    if (stored.has(asked) && scope?.isParallel()) return [asked, stored.get(asked)];
+    for (let number = 0; ; number++) {
+      const id = questionId(asking.place, number);
+      if (number >= counted.length && !stored.has(id)) break;
+      if (taken.has(id) || !this.#hasValue(id, asking)) continue;
+      const isNew = number >= counted.length && this.#commands.some((it) => it.isNew(id));
+      return [id, counted[number] ?? stored.get(id), !isNew];
+    }
+    const answer = stored.has(asked) ? stored.get(asked) : this.#bind(asked);
+    return answer === undefined ? undefined : [asked, answer];
+  }
+
+  /** An earlier release's id has no digest, and its value is stored only until the next question. */
+  #hasValue(id: string, { shown, value }: Asking): boolean {
+    const last = shown.find((it) => it.id === id);
+    const digest = last && this.#digest(last.value);
+    const known = this.#commands.map((it) => it.keptValue(id, digest)).find(Boolean);
+    return (digest ?? known ?? value) === value;
+  }
+
+  /** The thread still shows an edited subgraph's question under its old id. This is saved first. */
+  #carryOver(task: string, node: string): void {
+    if (!this.#isEdited) return;
+    for (const commands of this.#commands) {
+      for (const old of commands.wereOpen.filter((it) => nodeOf(it) === node)) {
+        commands.rename(old, task + nodeAndValueOf(old));
+      }
+    }
+  }
+
+  /** Gives it an answer that was sent to no question. */
+  #bind(asked: string): unknown {
+    const isEqual = (id: string): boolean => nodeAndValueOf(id) === nodeAndValueOf(asked);
+    const isMeant = this.#meant.length === 0 || this.#meant.some(isEqual);
+    for (const commands of this.#reaching) {
+      const row = commands.rows.find(({ reach }) => reach);
+      if (!row) continue;
+      if (!isMeant) return void commands.unused.add(PLAIN);
+      commands.unused.delete(PLAIN);
+      commands.bind(row, asked, row.plain[0]);
+      return row.plain[0];
+    }
     return undefined;
   }
 
-  /**
-   * Saves what `replaceFailedAnswer` needs, if the task has failed after an answer. True if that
-   * lets another answer in, so `retractFailure` must come before its next attempt.
-   */
-  static noteFailure(
-    loop: Loop,
-    { id, config }: Task,
-    { hasCalled, kept }: { hasCalled: boolean; kept: Answers },
-    save: Save,
-  ): boolean {
-    const configurable = Object(config.configurable);
-    const answers: unknown[] = configurable.__pregel_scratchpad.resume;
-    const questions: Questions | undefined = configurable[QUESTIONS];
-    if (answers.length === 0 || !questions) return false;
-    if (hasCalled) {
-      const digest = questions.#digests.get(answers.at(-1));
-      const note = digest ? [answers.length, digest] : (noted(loop, HAS_CALLED + id) ?? true);
-      save(HAS_CALLED + id, [[RESUME, note]]);
-      return false;
-    }
-    const last = answers.length - 1;
-    const asked = questionId(configurable.checkpoint_ns, last);
-    const wasTried = questions.#answeredEarlier.includes(asked) || kept.wasGivenEarlier(id, last);
-    // A run that had an answer to this question, and left no note, may have called something.
-    if (wasTried && !hasFailedAlone(loop, id)) return false;
-    save(FAILED_ALONE + id, [[RESUME, true]]);
-    return true;
-  }
-
-  #newAnswerTo(id: string): unknown {
-    // If the thread shows several questions, it may be meant for one that has no answer yet.
-    const isOnly = [...this.#answered].filter((it) => it !== NEXT).join() === id;
-    return this.#isNew && !this.#isTaken && isOnly ? this.#given : undefined;
-  }
-
-  private constructor(loop: Loop, save: Save) {
-    const [given, shown] = [answerOf(loop), loop._pendingInterruptIds()];
-    this.#given = given;
-    this.#isNew = given != null && !isById(given);
-    const all = given == null ? [] : this.#isNew ? [given] : Object.values(given);
-    this.#digests = new Map(all.map((it) => [it, digestOf(it)]));
-    this.#answeredEarlier = (noted(loop, PLAIN_ANSWER) as Kept | undefined)?.[0] ?? [];
-    const kept = this.#isNew ? undefined : loadPlainAnswer(loop);
-    const [ids, answer] = kept ?? [this.#isNew ? [...shown] : [], given];
-    this.#answered = new Set(ids);
-    const isOpen = (this.#isNew || kept) && shown.size === 0 && ids.length === 0;
-    Object(loop.config.configurable)[OPEN] = Boolean(isOpen);
-    if (!loop._hasPersistedParent || !(this.#isNew || kept)) return;
-    const store = (): Promise<void> =>
-      save(PLAIN_ANSWER, [[RESUME, [[...this.#answered], answer]]]);
-    this.#store = store;
-    this.#holdSavesWhileBinding(loop);
-    if (this.#isNew) this.#unsavedIn = loop;
-  }
-
-  /** Call it before each step. Until the first, LangGraph may refuse the answer. */
-  static saveNewAnswer(loop: Loop): void {
-    const questions: Questions | undefined = Object(loop.config.configurable)[QUESTIONS];
-    if (!questions || questions.#unsavedIn !== loop) return;
-    questions.#unsavedIn = undefined;
-    // A called task saves its question before its node does, and the thread shows only the node's.
-    const ofNodes = Object.keys(loop.tasks).flatMap((id) => askedBy(loop, id));
-    const unshown = [...questions.#answered].filter((id) => !ofNodes.includes(id));
-    if (unshown.length < questions.#answered.size) {
-      for (const id of unshown) questions.#answered.delete(id);
-    }
-    questions.#store?.();
-  }
-
-  /** An edited subgraph must not take the answer to a question that its neighbour has asked. */
-  static markBystanders(loop: Loop): void {
-    const questions: Questions | undefined = Object(loop.config.configurable)[QUESTIONS];
-    if (!questions) return;
-    const tasks = Object.values(loop.tasks);
-    const others = tasks.filter(
-      ({ id }) => !askedBy(loop, id).some((it) => questions.#answered.has(it)),
-    );
-    if (others.length === tasks.length) return;
-    for (const { config } of others) Object(config.configurable)[BYSTANDER] = true;
-  }
-
-  async #openTo(loop: Loop): Promise<void> {
-    if (Object(loop.config.configurable)[BYSTANDER]) return;
-    if (this.#isTaken || !(this.#isNew || this.#answered.has(NEXT))) return;
-    const configurable = Object(loop.config.configurable);
-    const needsSearch = loop.checkpointMetadata.source === "update" && configurable[OPEN] !== true;
-    configurable[OPEN] = needsSearch ? await beforeEdit(loop, this.#answered) : true;
-    if (loop.checkpointer && !this.#isTaken) this.#bindTo(NEXT);
-  }
-
-  #bindTo(id: string): void {
-    const wasOpen = id !== NEXT && this.#answered.delete(NEXT);
-    if (this.#answered.has(id) && !wasOpen) return;
-    this.#answered.add(id);
-    const binding = this.#binding ? this.#binding.then(this.#store) : this.#store?.();
-    this.#binding = binding;
-    const release = (): void => {
-      if (this.#binding === binding) this.#binding = undefined;
-    };
-    // The run reports a failure, and the saves that wait fail with it.
-    binding?.then(release, () => {});
-  }
-
-  /** Subgraphs are given their parent's saver, so this holds their saves too. */
-  #holdSavesWhileBinding(loop: Loop): void {
-    const get = (saver: object, name: PropertyKey): unknown => {
-      const member = Reflect.get(saver, name);
-      if (typeof member !== "function" || name === "constructor") return member;
-      return (...args: unknown[]) => {
-        const call = (): unknown => member.apply(saver, args);
-        const waits = name === "put" || (name === "putWrites" && args[2] !== PLAIN_ANSWER);
-        return waits && this.#binding ? this.#binding.then(call) : call();
-      };
-    };
-    loop.checkpointer &&= new Proxy<typeof loop.checkpointer>(loop.checkpointer, { get });
-  }
-
-  #withholdFrom({ config: { configurable = {} } }: Task): void {
-    const { __pregel_scratchpad: scratchpad, checkpoint_ns: ns } = configurable;
-    const { resume: answers, nullResume, consumeNullResume } = scratchpad;
-    if (nullResume === undefined) return;
-    const get = (): unknown => {
-      // Otherwise a subgraph is reading it, to pass it on to tasks of its own.
-      const isAsking = scratchpad.interruptCounter >= answers.length;
-      const isAnswered = (it: string) => this.#answered.has(questionId(it, answers.length));
-      const open: boolean | BeforeEdit = Object(configurable)[OPEN];
-      const isOpen = () => (typeof open === "function" ? open(ns).some(isAnswered) : open);
-      const isStray = isAsking && !(!this.#isTaken && isOpen()) && !isAnswered(ns);
-      return isStray ? undefined : nullResume;
-    };
-    Object.defineProperty(scratchpad, "nullResume", { get });
-    scratchpad.consumeNullResume = (): unknown => {
-      const answer = consumeNullResume();
-      this.#isTaken = true;
-      this.#bindTo(questionId(ns, answers.length));
-      return answer;
-    };
+  /** An earlier release may have left an answer that only its task knows of. That one stands. */
+  #withdrawContrary(place: string, answers: unknown[]): boolean {
+    if (answers.at(-1) == null) return false;
+    const id = questionId(place, answers.length - 1);
+    const isContrary = ({ brought }: Commands): boolean =>
+      brought.has(id) && !isSame(brought.get(id), answers.at(-1));
+    const commands = this.#commands.find(isContrary);
+    commands?.withdraw(id);
+    return commands !== undefined;
   }
 }
 
-export function hasFailedAlone(loop: Loop, taskId: string): boolean {
-  return noted(loop, FAILED_ALONE + taskId) === true;
+/** The questions that a step has left open, or else those that it asked last. */
+function lastShown(writes: CheckpointPendingWrite[]): string[] {
+  const open = openQuestions(writes, [...rowsOf(writes).values()]);
+  return open.length > 0 ? open : openQuestions(writes, []);
 }
 
-/** Call it before such a task starts again, since it may then call something and leave no note. */
-export function retractFailure(taskId: string, save: Save): void {
-  save(FAILED_ALONE + taskId, [[RESUME, false]]);
-}
-
-/** As the loop read it. */
-function noted(loop: Loop, key: string): unknown {
-  return loop.checkpointPendingWrites.find(([it]) => it === key)?.[2];
-}
-
-/**
- * Gives the loop an earlier run's plain answer, unless that is in doubt.
- *
- * LangGraph's copy of the answer is a separate save. If it differs, it is older because a worker
- * died between the two, or newer because an earlier release saved it. So then neither counts, and
- * the question is asked again. Nor does that copy count alone, since it names no question.
- */
-function loadPlainAnswer(loop: Loop): Kept | undefined {
-  const writes = loop.checkpointPendingWrites;
-  const kept = writes.find(([key]) => key === PLAIN_ANSWER)?.[2] as Kept | undefined;
-  const copy = writes.find(([key, channel]) => key === NULL_TASK_ID && channel === RESUME);
-  loop.checkpointPendingWrites = writes.filter((it) => it !== copy);
-  if (!kept || (copy && !isDeepStrictEqual(copy[2], kept[1]))) return undefined;
-  loop.checkpointPendingWrites.push([NULL_TASK_ID, RESUME, kept[1]]);
-  return kept;
-}
-
-/** LangGraph takes the id of a task's first question for that of any later one. */
-function dropAnswerToEarlierId({ config: { configurable = {} } }: Task): void {
-  const { __pregel_resume_map: byId, checkpoint_ns: ns } = configurable;
-  const answers: unknown[] = configurable.__pregel_scratchpad.resume;
-  if (!byId || answers.length < 2 || !(questionId(ns, 0) in byId)) return;
-  if (!(questionId(ns, answers.length - 1) in byId)) answers.pop();
-}
-
-/** The ids that the loop's input names, if it answers by id. */
-export function namedIds(loop: Loop): string[] | undefined {
-  const answer = answerOf(loop);
-  return answer != null && isById(answer) ? Object.keys(answer) : undefined;
-}
-
-function askedBy(loop: Loop, taskId: string): string[] {
-  return loop.checkpointPendingWrites
-    .filter(([id, channel]) => id === taskId && channel === INTERRUPT)
-    .flatMap(([, , asked]) => [asked].flat().map((it) => Object(it).id));
-}
-
-function answerOf({ input }: Loop): unknown {
-  return isCommand(input) ? input.resume : undefined;
-}
-
-function isById(answer: NonNullable<unknown>): boolean {
-  const keys = typeof answer === "object" ? Object.keys(answer) : [];
-  return keys.length > 0 && keys.every((key) => /^[0-9a-f]{32}$/.test(key));
-}
-
-/** True of a subgraph that is edited, replayed or never saved. */
-function asksUnderNewIds(loop: Loop): boolean {
-  const isEdited = wasEdited(loop) && loop._pendingInterruptIds().size === 0;
-  return !loop._loadedLatest || isEdited;
+function refuseUnseen(): never {
+  throw new Rejected(
+    "QUESTION_UNSEEN",
+    "this runtime has no node:inspector, so the saver cannot see whether the question has changed " +
+      'since it was answered; import interrupt from "roost-client/langgraph", and send no input',
+  );
 }
 
 /** LangGraph does not export its hash, so this asks a question that has no answer. */

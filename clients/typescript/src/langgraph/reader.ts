@@ -3,9 +3,12 @@
 import type { RunnableConfig } from "@langchain/core/runnables";
 import {
   type Checkpoint,
+  type CheckpointPendingWrite,
   type CheckpointTuple,
   type DeltaChannelHistory,
+  ERROR,
   getCheckpointId,
+  INTERRUPT,
   maxChannelVersion,
   type SerializerProtocol,
   TASKS,
@@ -13,9 +16,11 @@ import {
 import type { Client } from "../client.js";
 import type { Database } from "../database.js";
 import { Conflict } from "../errors.js";
+import { PLAIN_ANSWER } from "./legacy.js";
 import type { Tip } from "./pieces.js";
-import { NULL_TASK_ID } from "./private-types.js";
-import { type Query, readRows } from "./requests.js";
+import { isResult, NULL_TASK_ID } from "./private-types.js";
+import type { Query } from "./requests.js";
+import { openQuestions, type Row, rowsOf, withoutAnswered } from "./rows.js";
 import type { Caller } from "./runs.js";
 import { keyOf, Snapshot, type Stored } from "./snapshot.js";
 import * as sql from "./sql.js";
@@ -26,12 +31,21 @@ export interface Place {
   client: Client;
   prefix: string;
   strict: boolean;
+  leaseMs: number;
+  noSideEffects: readonly string[];
+  questionKey: ((value: unknown) => unknown) | undefined;
   saver: {
     serde: SerializerProtocol;
     databaseName(threadId: string): Promise<string>;
-    getNextVersion(current: undefined): number;
+    getNextVersion(current: number | undefined): number;
   };
 }
+
+/**
+ * `running`: a run holds the thread. `died`: one has not ended, and its lease has lapsed.
+ * `waiting`: a question is open. `failed`: a node has an error.
+ */
+export type ThreadStatus = "running" | "died" | "waiting" | "failed" | "idle";
 
 /** Which of a thread's checkpoints to read. */
 export interface Selection {
@@ -48,7 +62,9 @@ export class Reader {
   protected readonly caller: Caller;
   protected readonly writer: Writer;
   protected readonly serde: SerializerProtocol;
-  readonly #place: Place;
+  protected readonly place: Place;
+  /** What it knows to be stored of each channel. A call that is made by hand knows nothing. */
+  protected readonly tips: Map<string, Tip>;
 
   constructor(place: Place, id: string, caller: Caller) {
     this.id = id;
@@ -56,19 +72,25 @@ export class Reader {
     this.caller = caller;
     this.writer = caller.run.writer(place.client, this.key);
     this.serde = place.saver.serde;
-    this.#place = place;
+    this.place = place;
+    this.tips = caller.kind === "graph" ? this.writer.tips : caller.tips;
   }
 
   async get(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
     const [ns, id, { caller, writer }] = [namespaceOf(config), getCheckpointId(config), this];
-    const start = caller.keptUpdates?.takeStart();
-    if (start) return start;
     // A subgraph that was given up may still be saving what this one is about to read.
     const earlier = caller.hasBegun ? [] : [...caller.run.saves].filter(([, it]) => it === ns);
     await Promise.all(earlier.map(([save]) => save));
     const { known } = writer;
-    let snapshot = await caller.run.inTurn(this.#read(choose({ ns, id }, 1)));
+    // A graph's first save is refused unless this read was current. Nothing leaves the run before
+    // that save, so the read itself need not wait for the bucket.
+    const isQuick = caller.kind === "graph" && !caller.hasBegun && !this.place.strict;
+    const reading = this.database(isQuick).then((it) =>
+      Snapshot.read(it, this.serde, choose({ ns, id }, 1)),
+    );
+    let snapshot = await caller.run.inTurn(reading);
     writer.noteRead(snapshot.stamp, known);
+    if (caller.isOver) writer.stopIfOvertaken();
     if (ns && !id && config.configurable?.__pregel_resuming)
       snapshot = await this.#beforeOrphans(snapshot, config);
     const [[stored], place] = [snapshot.checkpoints, keyOf(this.key, ns)];
@@ -77,14 +99,46 @@ export class Reader {
       throw new Conflict(sql.THREAD_CHANGED, `the thread has no checkpoint ${id}`);
     }
     if (!caller.hasBegun) {
+      caller.noSideEffects = this.place.noSideEffects;
+      caller.questionKey = this.place.questionKey;
       caller.savedFor = stored?.caller ?? null;
-      caller.wasWrittenEarlier = this.#searchBefore(ns, stored?.id ?? null);
+      caller.earlierRows = () =>
+        this.#rowsAt([sql.COMMANDED, [ns, stored?.id ?? null, NULL_TASK_ID, PLAIN_ANSWER]]);
     }
     if (!caller.latest.has(place)) caller.latest.set(place, stored?.latest ?? null);
-    const tips = caller.kind === "graph" ? writer.tips : undefined;
-    const tuple = stored && (await this.tuple(snapshot, stored, tips));
-    caller.keptUpdates?.noteRead(tuple, stored?.id === stored?.latest);
-    return tuple;
+    if (!stored) return undefined;
+    const tuple = await this.tuple(snapshot, stored, this.tips);
+    if (caller.kind !== "hand" || stored.id !== stored.latest) return tuple;
+    return { ...tuple, pendingWrites: await this.#withoutAnswered(tuple) };
+  }
+
+  async status(): Promise<ThreadStatus> {
+    const snapshot = await this.#read(choose({ ns: "" }, 1), { values: false, lease: true });
+    if (snapshot.lease === "held") return "running";
+    if (snapshot.lease === "lapsed") return "died";
+    const [stored] = snapshot.checkpoints;
+    const writes = stored ? await snapshot.writes(stored, { onlyShown: true }) : [];
+    if (openQuestions(writes, [...rowsOf(writes).values()]).length > 0) return "waiting";
+    const hasFinished = (task: string): boolean =>
+      writes.some((it) => it[0] === task && isResult(it[1]));
+    return writes.some(([task, it]) => it === ERROR && !hasFinished(task)) ? "failed" : "idle";
+  }
+
+  /** A subgraph's questions are answered at its root's checkpoint. */
+  async #withoutAnswered({
+    pendingWrites = [],
+    metadata,
+  }: CheckpointTuple): Promise<CheckpointPendingWrite[]> {
+    if (!pendingWrites.some(([, channel]) => channel === INTERRUPT)) return pendingWrites;
+    const ofRoot = metadata?.parents?.[""] ? await this.#rowsAt(choose({ ns: "" }, 1)) : [];
+    return withoutAnswered(pendingWrites, [...ofRoot, ...rowsOf(pendingWrites).values()]);
+  }
+
+  /** The oldest first. */
+  async #rowsAt(choice: Query): Promise<Row[]> {
+    const snapshot = await this.#read(choice, { values: false });
+    const writes = await Promise.all(snapshot.checkpoints.map((it) => snapshot.writes(it)));
+    return writes.reverse().flatMap((it) => [...rowsOf(it).values()]);
   }
 
   /**
@@ -106,18 +160,6 @@ export class Reader {
       snapshot = await this.#read(choose({ ns: stored.ns, id: stored.parent }, 1));
     }
     return snapshot;
-  }
-
-  #searchBefore(ns: string, id: string | null): Caller["wasWrittenEarlier"] {
-    return async (channel) => {
-      const query: Query = [sql.EARLIER_WRITE, [ns, id, NULL_TASK_ID, channel]];
-      const rows = (await readRows(await this.database(), [query])).flat();
-      for (const [isBranch, type, data] of rows as [number, string, Uint8Array][]) {
-        // An edit of an earlier checkpoint leaves out the updates that were sent there.
-        if (!isBranch || (await this.serde.loadsTyped(type, data)).source !== "update") return true;
-      }
-      return false;
-    };
   }
 
   /** Reads all the ancestors in one request, and so at one moment. */
@@ -152,17 +194,18 @@ export class Reader {
     return histories;
   }
 
-  protected async database(): Promise<Database> {
-    const { client, strict, saver } = this.#place;
-    return client.database(await saver.databaseName(this.id), { strict });
+  protected async database(isQuick = false): Promise<Database> {
+    const { client, strict, saver } = this.place;
+    const name = await saver.databaseName(this.id);
+    return client.database(name, isQuick ? { reads: "quick" } : { strict });
   }
 
   protected configOf(ns: string, id: string): RunnableConfig {
     return { configurable: { thread_id: this.id, checkpoint_ns: ns, checkpoint_id: id } };
   }
 
-  async #read(choice: Query): Promise<Snapshot> {
-    return Snapshot.read(await this.database(), this.serde, choice);
+  async #read(choice: Query, parts?: Parameters<typeof Snapshot.read>[3]): Promise<Snapshot> {
+    return Snapshot.read(await this.database(), this.serde, choice, parts);
   }
 
   async tuple(
@@ -177,7 +220,9 @@ export class Reader {
       config: this.configOf(ns, id),
       checkpoint,
       metadata: await snapshot.metadata(stored),
-      pendingWrites: await snapshot.writes(stored),
+      pendingWrites: await snapshot.writes(stored, {
+        onlyShown: this.caller.kind === "graph" && !this.caller.hasBegun,
+      }),
       ...(parent && { parentConfig: this.configOf(ns, parent) }),
     };
   }
@@ -192,7 +237,7 @@ export class Reader {
     checkpoint.channel_versions[TASKS] =
       versions.length > 0
         ? maxChannelVersion(...versions)
-        : this.#place.saver.getNextVersion(undefined);
+        : this.place.saver.getNextVersion(undefined);
   }
 }
 

@@ -1,8 +1,9 @@
 /** Reads and writes of any size, each of one moment. */
 
 import type { Database } from "../database.js";
-import { hasCode, SqlError, TransactionLost } from "../errors.js";
+import { hasCode, lacksTable, TransactionLost } from "../errors.js";
 import type { Args, Result, Statement, Value } from "../hrana.js";
+import type { Lease } from "../lease.js";
 import type { Transaction } from "../transaction.js";
 
 export type Query = readonly [sql: string, args: Args];
@@ -33,16 +34,27 @@ export async function readRows(database: Database, queries: readonly Query[]): P
 }
 
 /** Applies all or none, and gives the last result. It takes one request if they fit in one. */
-export async function write(database: Database, statements: readonly Statement[]): Promise<Result> {
+export async function write(
+  database: Database,
+  statements: readonly Statement[],
+  under?: { lease: Lease; isLast: boolean },
+): Promise<Result> {
   const queries = statements.map((it): Query => (typeof it === "string" ? [it, []] : it));
   const oneByOne = async (transaction: Transaction): Promise<Result[]> => {
     const results = [];
     for (const query of queries) results.push(await transaction.execute(...query));
     return results;
   };
-  const fits = sizeOf(queries.flatMap(([, args]) => Object.values(args))) <= BATCH_BYTES;
-  const results = await (fits ? database.batch(queries) : inTransaction(database, oneByOne, {}));
+  const batch = (it: Database): Promise<Result[]> => it.batch(queries);
+  const results = fits(statements)
+    ? await (under?.lease.send(batch, under.isLast) ?? batch(database))
+    : await inTransaction((await under?.lease.fenced()) ?? database, oneByOne, {});
   return results.at(-1) as Result;
+}
+
+export function fits(statements: readonly Statement[]): boolean {
+  const args = statements.flatMap((it) => (typeof it === "string" ? [] : Object.values(it[1])));
+  return sizeOf(args) <= BATCH_BYTES;
 }
 
 async function inTransaction<T>(
@@ -57,10 +69,6 @@ async function inTransaction<T>(
       if (!(error instanceof TransactionLost) || tries === TRANSACTION_TRIES) throw error;
     }
   }
-}
-
-export function lacksTable(error: unknown): boolean {
-  return error instanceof SqlError && error.message.includes("no such table");
 }
 
 /** Rows may have any size, so each page is sized by the bytes of the one before. */

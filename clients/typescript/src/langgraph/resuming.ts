@@ -10,7 +10,9 @@
  * counts as an earlier one only if the parent has finished a step since.
  */
 
-import type { Loop } from "./private-types.js";
+import { isEdit } from "./edits.js";
+import { isResult, type Loop } from "./private-types.js";
+import { rowsOf } from "./rows.js";
 
 // In a config: the loop of the graph that it was made for.
 const LOOP = Symbol("roost.loop");
@@ -25,9 +27,24 @@ export async function resumeOnlyThisCall(loop: Loop, savedFor: string | null): P
   if (savedUnder.length === 0 || savedUnder.includes(parent.checkpoint.id)) {
     if (savedFor && savedFor !== configurable.__pregel_task_id)
       delete configurable.__pregel_resuming;
-  } else if (!wasEdited(parent) || (await hasFinishedAStepSince(parent, savedUnder))) {
+  } else if (
+    !isEdit(parent.checkpointMetadata) ||
+    (await hasFinishedAStepSince(parent, savedUnder))
+  ) {
     delete configurable.__pregel_resuming;
   }
+}
+
+/** LangGraph replays an edit in place, where its tasks would run again on their old answers. */
+export function branchForReplay(loop: Loop): void {
+  const { checkpoint_ns: ns, checkpoint_map: named } = Object(loop.config.configurable);
+  const isReplay = loop.isNested ? ns in Object(named) : Object(loop.input).resume == null;
+  const writes = loop.checkpointPendingWrites;
+  const hasBegun =
+    writes.some(([, channel]) => isResult(channel)) ||
+    [...rowsOf(writes).values()].some((it) => Object.keys(it.answers).length > 0);
+  if (loop.addressed && isReplay && isEdit(loop.checkpointMetadata) && hasBegun)
+    loop.addressedCheckpointSuperseded = true;
 }
 
 async function hasFinishedAStepSince(loop: Loop, checkpointIds: string[]): Promise<boolean> {
@@ -37,8 +54,4 @@ async function hasFinishedAStepSince(loop: Loop, checkpointIds: string[]): Promi
     return checkpointIds.every((id) => id < checkpoint.id);
   }
   return false;
-}
-
-export function wasEdited({ checkpointMetadata: { source } }: Loop): boolean {
-  return source === "update" || source === "fork";
 }

@@ -10,10 +10,18 @@ import { setImmediate } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
 import { Rejected } from "../errors.js";
 import type { Statement } from "../hrana.js";
+import type { Lease } from "../lease.js";
 import { randomId } from "../names.js";
 import type { Attempt } from "./attempts.js";
-import type { KeptUpdates } from "./kept-updates.js";
+import type { Calls, Slot } from "./calls.js";
+import { Outbox } from "./outbox.js";
+import type { Tip } from "./pieces.js";
+import type { Channel } from "./private-types.js";
+import type { Row } from "./rows.js";
 import { Writer } from "./writer.js";
+
+// A run that has failed may have found the fleet down, and its caller has waited long enough.
+const RELEASE_AFTER_FAILURE_MS = 5000;
 
 /** Carries a failure up to the root. Like an interrupt, it is neither retried nor handled. */
 export class RunFailed extends Error {
@@ -26,12 +34,20 @@ export class Run {
   readonly threadId: string;
   failure: { error: unknown } | undefined;
   isOver = false;
-  /** Whether its input answers an interrupt. */
-  hasAnswer = false;
+  /** Its root graph has begun its last save. */
+  isEnding = false;
+  /** Its input may be a copy, and is no consent to run a dead worker's nodes again. */
+  hasCommand = false;
+  /** It takes over from a worker that has died, with no leave to pass a breakpoint. */
+  isRecovery = false;
+  /** It is thrown once the run has stopped by itself. */
+  complaint: Rejected | undefined;
   /** The saves under way, each with its namespace. None of these promises rejects. */
   readonly saves = new Map<Promise<void>, string>();
   readonly #writers = new Map<object, Map<string, Writer>>();
+  readonly #leases: Lease[] = [];
   #lastCall: Promise<void> | undefined;
+  #ended: Promise<unknown> | undefined;
 
   constructor(threadId = "") {
     this.threadId = threadId;
@@ -45,6 +61,29 @@ export class Run {
     return writer;
   }
 
+  hold(lease: Lease): Lease {
+    lease.signal.addEventListener("abort", () => {
+      this.failure ??= { error: lease.signal.reason };
+    });
+    this.#leases.push(lease);
+    return lease;
+  }
+
+  /** A worker that has been paused must not start anything before it knows that it is still the one. */
+  async confirmLeases(): Promise<void> {
+    const confirm = (): Promise<unknown> => Promise.all(this.#leases.map((it) => it.confirm()));
+    await this.failingWith(confirm).catch(() => {});
+  }
+
+  /** Waits for the saves, as a subgraph that was given up may still make some, and releases the lease. */
+  end(): Promise<unknown> {
+    const release = (lease: Lease): Promise<void> =>
+      lease.release(this.failure && RELEASE_AFTER_FAILURE_MS);
+    if (this.#writers.size === 0) return Promise.resolve();
+    this.#ended ??= this.untilSaved().then(() => Promise.all(this.#leases.map(release)));
+    return this.#ended;
+  }
+
   async failingWith<T>(work: () => Promise<T>): Promise<T> {
     if (this.failure) throw this.failure.error;
     try {
@@ -56,11 +95,10 @@ export class Run {
   }
 
   /**
-   * Makes the run's calls of the saver return in the order in which they began.
+   * Makes the run's reads return in the order in which they began.
    *
-   * LangGraph names a node's tasks and subgraphs by the order of their calls. If replies could
-   * overtake each other, so could the code that awaits them. A resumed run would then make its
-   * calls in another order, and each would get the answer or the result of another.
+   * Subgraphs that an earlier release saved are known only by the order of their calls. If replies
+   * could overtake each other, so could the code that awaits them.
    */
   inTurn<T>(call: Promise<T>): Promise<T> {
     const ended = Promise.allSettled([this.#lastCall, call]).then(() => {});
@@ -87,8 +125,8 @@ export class Caller {
   readonly kind: "graph" | "update" | "hand";
   readonly run: Run;
   readonly isRoot: boolean;
-  /** Whether the run that has called it, of this thread or another, answers an interrupt. */
-  readonly parentHasAnswer: boolean;
+  /** Those of its graph, as they are declared. */
+  readonly channels: Readonly<Record<string, Channel>>;
   /** Set by its first read, so it is also true of a saver that wraps a RoostSaver. */
   usesRoost = false;
   /** Until then its reads are the graph's own, and afterwards those of its nodes. */
@@ -96,26 +134,38 @@ export class Caller {
   isOver = false;
   /** The attempt that has called it, which may be another thread's. */
   calledBy: Attempt | undefined;
+  /** Tells that attempt that this subgraph has ended, whether or not its stream has been read. */
+  noteEnded = (): void => {};
   /** The task whose call saved the checkpoint that it began from. Earlier releases stored none. */
   savedFor: string | null = null;
-  /** The checkpoint at which each save of a `Command` has the earlier ones' updates too. */
-  sendsAllUpdatesAt: string | undefined;
-  /** For a graph that is given a `Command`: resolves to whether its channels have accepted that. */
-  isInputTaken: Promise<boolean> | undefined;
-  /** Whether a `Command` has written to a channel at an ancestor of the checkpoint that it read. */
-  wasWrittenEarlier: ((channel: string) => Promise<boolean>) | undefined;
-  keptUpdates: KeptUpdates | undefined;
-  deltaChannels: readonly string[] = [];
+  /** Reads the rows of the `Command`s that came before the checkpoint which it began from. */
+  earlierRows: (() => Promise<Row[]>) | undefined;
+  revising: { isAnswer: boolean } | undefined;
+  /** Its start has no router, and so only copies its input. */
+  hasPlainStart = false;
+  readonly outbox = new Outbox();
+  /** The nodes that may start before its saves are durable, as its saver names them. */
+  noSideEffects: readonly string[] = [];
+  questionKey: ((value: unknown) => unknown) | undefined;
+  /** For an update: whether it keeps a stopped step's results, and leaves a field's value to them. */
+  keepsResultsIn: ((field: string) => boolean) | undefined;
+  /** For a subgraph: its slot, and those of the calls that it runs inside. */
+  inside: Slot[] = [];
+  slot: Slot | undefined;
+  /** Those of the step's tasks, by id. */
+  readonly calls = new Map<string, Calls>();
+  /** For an update: the values that it has read or saved. A run's are with its `Writer`. */
+  readonly tips = new Map<string, Tip>();
   /** The latest checkpoint that it has read or saved, by thread and namespace. */
   readonly latest = new Map<string, string | null>();
-  /** For an update: the writes that wait to be sent with their step's checkpoint, by thread. */
+  /** For an update or a revision: the writes that wait to be sent with their step's checkpoint, by thread. */
   readonly unsent = new Map<string, { statements: Statement[]; send: () => Promise<void> }>();
 
-  constructor(kind: Caller["kind"], threadId = "", parent?: Caller) {
+  constructor(kind: Caller["kind"], threadId = "", parent?: Caller, channels = {}) {
     this.kind = kind;
     // A graph that a node calls for another thread is a run of its own.
     this.run = parent?.run.threadId === threadId ? parent.run : new Run(threadId);
-    this.parentHasAnswer = parent?.run.hasAnswer ?? false;
+    this.channels = channels;
     this.isRoot = this.run !== parent?.run;
   }
 
@@ -127,6 +177,9 @@ export class Caller {
     return this.calledBy?.untimed(reading) ?? reading;
   }
 }
+
+/** In a config: its run takes over from a worker that has died, and is refused if none has. */
+export const RECOVERY = "__roost_recovery";
 
 // LangGraph copies a symbol along with the rest of a config, but does not store it.
 const GRAPH = Symbol("roost.graph");

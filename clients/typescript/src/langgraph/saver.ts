@@ -13,11 +13,15 @@ import {
   type SerializerProtocol,
 } from "@langchain/langgraph-checkpoint";
 import type { Client } from "../client.js";
+import type { Due } from "../feeds.js";
+import { DEFAULT_LEASE_MS } from "../lease.js";
 import { checkedName, databaseName } from "../names.js";
 import { endAbortedRuns } from "./aborts.js";
-import { choose, type Place, type Selection } from "./reader.js";
-import { callerOf } from "./runs.js";
+import { choose, type Place, type Selection, type ThreadStatus } from "./reader.js";
+import { readRows } from "./requests.js";
+import { callerOf, RECOVERY } from "./runs.js";
 import { Snapshot } from "./snapshot.js";
+import { GET_THREAD, RUN_LEASE } from "./sql.js";
 import { Thread } from "./thread.js";
 import { watchLangGraph } from "./watch.js";
 
@@ -27,6 +31,14 @@ export interface SaverOptions {
   /** As for `Client.database`. */
   strict?: boolean;
   serde?: SerializerProtocol;
+  /** How long a thread is refused to other runs after its worker has died: 30,000. */
+  leaseMs?: number;
+  // Saves a wait before each of these nodes. Off because only their author knows that they act on
+  // nothing. Name the nodes that only call a model. See journal/one-commit-a-step.md.
+  /** Nodes that may start before the state that they read is durable. */
+  noSideEffects?: readonly string[];
+  /** Gives the part of an `interrupt`'s value that must not have changed when it takes its answer. */
+  questionKey?(value: unknown): unknown;
 }
 
 const PAGE_CHECKPOINTS = 128;
@@ -38,16 +50,48 @@ const PLACE = Symbol("place");
 export class RoostSaver extends BaseCheckpointSaver {
   private readonly [PLACE]: Place;
 
-  constructor(client: Client, { prefix = "thread-js.", strict = false, serde }: SaverOptions = {}) {
+  constructor(
+    client: Client,
+    {
+      prefix = "thread-js.",
+      strict = false,
+      serde,
+      leaseMs = DEFAULT_LEASE_MS,
+      noSideEffects = [],
+      questionKey,
+    }: SaverOptions = {},
+  ) {
     super(serde);
     // A prefix that is too long fails now, and not at the first id that must be hashed.
     checkedName(prefix + LONGEST_SUFFIX);
-    this[PLACE] = { client, prefix, strict, saver: this };
+    if (!(leaseMs > 0)) throw new RangeError("leaseMs must be over 0");
+    if (!Array.isArray(noSideEffects)) throw new TypeError("noSideEffects takes nodes' names");
+    const options = { prefix, strict, leaseMs: Math.ceil(leaseMs), noSideEffects };
+    this[PLACE] = { client, ...options, questionKey, saver: this };
     watchLangGraph();
   }
 
   databaseName(threadId: string): Promise<string> {
     return databaseName(this[PLACE].prefix, threadId);
+  }
+
+  /** Tells a thread that waits for a person from one that runs, and from one whose worker died. */
+  status(threadId: string): Promise<ThreadStatus> {
+    return reading(this[PLACE], { configurable: { thread_id: threadId } }, (it) => it.status());
+  }
+
+  /**
+   * If this, from `client.due`, is a run whose worker has died: the config to resume it with.
+   * Give the graph no input. It throws `Conflict` if another worker has got there first.
+   */
+  async recovery({ db, name, isLease }: Due): Promise<RunnableConfig | undefined> {
+    const { client, prefix } = this[PLACE];
+    if (!isLease || name !== RUN_LEASE || !db.startsWith(prefix)) return undefined;
+    const [rows] = await readRows(client.database(db), [[GET_THREAD, []]]);
+    const thread_id = rows?.[0]?.[0];
+    // Another saver's prefix may begin with ours.
+    if (typeof thread_id !== "string" || (await this.databaseName(thread_id)) !== db) return;
+    return { configurable: { thread_id, [RECOVERY]: true } };
   }
 
   async getTuple(config: RunnableConfig): Promise<CheckpointTuple | undefined> {
@@ -147,8 +191,7 @@ function reading<T>(place: Place, config: RunnableConfig, read: Work<T>): Promis
 
 function saving<T>(place: Place, config: RunnableConfig, save: Work<T>): Promise<T> {
   const caller = callerOf(config);
-  const { run } = caller;
-  return run.inTurn(run.failingWith(() => save(new Thread(place, threadOf(config), caller))));
+  return caller.run.failingWith(() => save(new Thread(place, threadOf(config), caller)));
 }
 
 function threadOf(config: RunnableConfig): string {

@@ -1,13 +1,16 @@
 /** Some of a thread's checkpoints, read at one moment and deserialized when they are asked for. */
 
-import type {
-  Checkpoint,
-  CheckpointMetadata,
-  CheckpointPendingWrite,
-  SerializerProtocol,
+import { deserialize } from "node:v8";
+import {
+  type Checkpoint,
+  type CheckpointMetadata,
+  type CheckpointPendingWrite,
+  INTERRUPT,
+  type SerializerProtocol,
 } from "@langchain/langgraph-checkpoint";
 import type { Database } from "../database.js";
 import type { Value } from "../hrana.js";
+import type { LeaseState } from "../lease.js";
 import { join, type Piece, type Tip } from "./pieces.js";
 import { type Query, readRows } from "./requests.js";
 import * as sql from "./sql.js";
@@ -24,7 +27,14 @@ type CheckpointRow = [
   ...Typed,
 ];
 type PieceRow = [string, string, string, string, string | null, number, Uint8Array];
-type WriteRow = [ns: string, checkpoint: string, task: string, channel: string, ...Typed];
+type WriteRow = [
+  ns: string,
+  checkpoint: string,
+  task: string,
+  channel: string,
+  ...Typed,
+  isCalled: number,
+];
 
 export interface Stored {
   ns: string;
@@ -38,8 +48,10 @@ export interface Stored {
   body: Typed;
 }
 
-/** In a checkpoint's body: the versions under which its channels' defaults are stored. */
+/** In a checkpoint's body: where values are stored that LangGraph has given no version of their own. */
 export const DEFAULTS = "roost_defaults";
+/** The same, for defaults that are stored as structured clones. */
+export const CLONES = "roost_clones";
 
 export function keyOf(...parts: string[]): string {
   return JSON.stringify(parts);
@@ -48,6 +60,7 @@ export function keyOf(...parts: string[]): string {
 export class Snapshot {
   readonly threadId: string | undefined;
   readonly stamp: Stamp;
+  readonly lease: LeaseState | undefined;
   /** The latest first. */
   readonly checkpoints: Stored[];
   readonly #serde: SerializerProtocol;
@@ -59,18 +72,21 @@ export class Snapshot {
     database: Database,
     serde: SerializerProtocol,
     choice: Query,
+    { values = true, lease = false } = {},
   ): Promise<Snapshot> {
-    const contents = sql.contentsOf(choice[0]).map((query): Query => [query, choice[1]]);
+    const contents = sql.contentsOf(choice[0], values).map((query): Query => [query, choice[1]]);
+    if (lease) contents.push([sql.GET_LEASE, []]);
     return new Snapshot(serde, await readRows(database, [[sql.GET_THREAD, []], ...contents]));
   }
 
   private constructor(
     serde: SerializerProtocol,
-    [thread, checkpoints, pieces, writes]: Value[][][],
+    [thread, checkpoints, pieces, writes, lease]: Value[][][],
   ) {
     this.#serde = serde;
     const [id, text = null, saves = 0] = (thread?.[0] ?? []) as [string?, string?, number?];
     this.threadId = id;
+    this.lease = lease?.[0]?.[0] as LeaseState | undefined;
     this.stamp = { text, saves };
     this.checkpoints = (checkpoints as CheckpointRow[]).map(
       ([ns, id, parent, latest, caller, ...rest]) => {
@@ -101,19 +117,26 @@ export class Snapshot {
 
   /** @param tips Is told the bytes of each value, by namespace and channel. */
   async checkpoint({ ns, body }: Stored, tips?: Map<string, Tip>): Promise<Checkpoint> {
-    const { [DEFAULTS]: defaults, ...checkpoint }: Checkpoint & { [DEFAULTS]?: object } =
-      await this.#serde.loadsTyped(...body);
-    const versions = { ...defaults, ...checkpoint.channel_versions };
+    type Body = Checkpoint & Partial<Record<typeof DEFAULTS | typeof CLONES, object>>;
+    const {
+      [DEFAULTS]: defaults,
+      [CLONES]: clones = {},
+      ...checkpoint
+    }: Body = await this.#serde.loadsTyped(...body);
+    const versions = { ...checkpoint.channel_versions, ...defaults, ...clones };
     for (const [channel, version] of Object.entries(versions)) {
       const key = keyOf(ns, channel);
       // An empty channel has a version and no value.
       if (!this.#pieces.has(key + version)) continue;
-      checkpoint.channel_values[channel] = await this.#value(key, String(version), tips);
+      const value = await this.#value(key, String(version), tips);
+      checkpoint.channel_values[channel] =
+        channel in clones ? deserialize(value as Uint8Array) : value;
     }
     return checkpoint;
   }
 
-  writes({ ns, id }: Stored): Promise<CheckpointPendingWrite[]> {
+  /** A called task saves its question before its node does, and the thread shows only the node's. */
+  writes({ ns, id }: Stored, { onlyShown = false } = {}): Promise<CheckpointPendingWrite[]> {
     const load = async (row: WriteRow): Promise<CheckpointPendingWrite> => {
       const [, , task, channel, type, data] = row;
       const value =
@@ -122,7 +145,8 @@ export class Snapshot {
           : this.#serde.loadsTyped(type, data);
       return [task, channel, await value];
     };
-    return Promise.all((this.#writes.get(keyOf(ns, id)) ?? []).map(load));
+    const isWanted = (row: WriteRow): boolean => !(onlyShown && row[3] === INTERRUPT && row[6]);
+    return Promise.all((this.#writes.get(keyOf(ns, id)) ?? []).filter(isWanted).map(load));
   }
 
   #value(key: string, version: string, tips?: Map<string, Tip>): Promise<unknown> {

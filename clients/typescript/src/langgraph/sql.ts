@@ -64,6 +64,17 @@ export const EXPECT_NO_CHILD = expect(
       ON p.ns = ?1 AND p.channel = j.key AND p.version = j.value WHERE j.key = ?5))`,
 );
 
+export const UPDATE_IN_DOUBT = "UPDATE_IN_DOUBT";
+/**
+ * It takes the id of a root's checkpoint. An earlier release noted an answer by id only beside its
+ * task, which may be a subgraph's, and did not say to which question.
+ */
+export const EXPECT_NO_NOTED_ANSWER = expect(
+  UPDATE_IN_DOUBT,
+  `NOT EXISTS (SELECT 1 FROM (SELECT ns, max(id) AS id FROM checkpoints GROUP BY ns) c
+  CROSS JOIN writes w ON w.ns = c.ns AND w.checkpoint = c.id WHERE c.id >= ? AND task GLOB 'answer:*')`,
+);
+
 export const PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
 /** A version never changes, since later ones may be built on it. */
 export const PUT_PIECE = "INSERT OR IGNORE INTO pieces VALUES (?, ?, ?, ?, ?, ?, ?)";
@@ -99,18 +110,28 @@ export const LINEAGE = `line(channel, id) AS (
   chosen AS (SELECT DISTINCT ?1 AS ns, id FROM line)`;
 
 /**
- * Finds the writes of a task (?3) to a channel (?4), at the ancestors of a checkpoint (?2) of ?1. For
- * each it gives whether the checkpoint that followed began a branch, and the metadata of that one.
+ * Chooses the ancestors of a checkpoint (?2) of a namespace (?1) that were given a `Command`. An
+ * earlier release stored those under two task ids (?3 and ?4).
  */
-export const EARLIER_WRITE = `WITH RECURSIVE line(id) AS (
-  SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > c.parent AND id < c.id),
-    metadata_type, metadata
-  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id CROSS JOIN writes w
-  ON w.ns = ?1 AND checkpoint = parent AND task = ?3 AND channel = ?4`;
+export const COMMANDED = `line(id) AS (
+  SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id),
+  chosen AS (SELECT DISTINCT ns, id FROM line CROSS JOIN writes ON ns = ?1 AND checkpoint = id
+    WHERE id != ?2 AND (task GLOB 'command:*' OR task IN (?3, ?4)))`;
 
-/** The queries for the chosen checkpoints, their values' pieces, and their writes. */
-export function contentsOf(choice: string): string[] {
+/** The name of the lease that a run holds. */
+export const RUN_LEASE = "run";
+export const GET_LEASE = `SELECT roost_lease('${RUN_LEASE}')`;
+export const WORKER_DIED = "WORKER_DIED";
+/** In the commit that takes the lease, this sees the state before the grant. */
+export const EXPECT_NO_DEATH = expect(WORKER_DIED, `roost_lease('${RUN_LEASE}') != 'lapsed'`);
+export const RECOVERED = "RECOVERED";
+export const EXPECT_DEATH = expect(RECOVERED, `roost_lease('${RUN_LEASE}') = 'lapsed'`);
+
+/**
+ * The queries for the chosen checkpoints, their values' pieces, and their writes. The last column of
+ * a write says whether its task was called by another.
+ */
+export function contentsOf(choice: string, wantsValues: boolean): string[] {
   const checkpoints = "chosen CROSS JOIN checkpoints c USING (ns, id)";
   const writes = "chosen CROSS JOIN writes w ON w.ns = chosen.ns AND w.checkpoint = chosen.id";
   return [
@@ -119,10 +140,11 @@ export function contentsOf(choice: string): string[] {
       ORDER BY id DESC, ns DESC`,
     `, needed(ns, channel, version) AS (
       SELECT ns, j.key, j.value FROM ${checkpoints}, builtin.json_each(c.versions) j
+        WHERE ${wantsValues}
       UNION SELECT w.ns, channel, data FROM ${writes} WHERE type = '${IN_PIECES}'
       UNION SELECT ns, channel, base FROM needed CROSS JOIN pieces USING (ns, channel, version))
       SELECT pieces.* FROM needed CROSS JOIN pieces USING (ns, channel, version)`,
-    `SELECT w.ns, checkpoint, task, channel, type, data FROM ${writes}
+    `SELECT w.ns, checkpoint, task, channel, type, data, path GLOB '~__pregel_push, ~*' FROM ${writes}
       ORDER BY w.ns, checkpoint, path, task, idx`,
   ].map((query) => `WITH RECURSIVE ${choice} ${query}`);
 }

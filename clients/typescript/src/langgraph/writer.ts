@@ -2,8 +2,8 @@
  * The one rule of a save: it applies only if the thread is as its writer last knew it. No I/O.
  *
  * Every save leaves a new stamp on the thread, and counts itself. A run or an update knows the
- * stamp that it first read, and then that of its latest acknowledged save. Its saves go in
- * parallel, so each accepts that very stamp, or a later one of its own.
+ * stamp that it first read, and then that of its latest acknowledged save. Its subgraphs save
+ * in parallel, so each accepts that very stamp, or a later one of its own.
  *
  * Another writer leaves a stamp of its own, a deletion leaves none, and a restore or an import
  * brings back an earlier one. So after any of those every save is refused, in whichever namespace.
@@ -11,6 +11,7 @@
 
 import { Conflict } from "../errors.js";
 import type { Statement } from "../hrana.js";
+import type { Lease } from "../lease.js";
 import type { Tip } from "./pieces.js";
 import * as sql from "./sql.js";
 
@@ -26,6 +27,8 @@ export class Writer {
   readonly tips = new Map<string, Tip>();
   /** Undefined until it has read. A save that is made by hand rests on no read. */
   known: Stamp | undefined;
+  /** A run holds this from its first save. */
+  lease: Lease | undefined;
   readonly #id: string;
   readonly #counts = new Set<number>();
   #isOvertaken = false;
@@ -41,9 +44,13 @@ export class Writer {
     this.#isOvertaken ||= !(found.text?.startsWith(this.#id) && found.saves > knownBefore.saves);
   }
 
+  stopIfOvertaken(): void {
+    if (this.#isOvertaken) throw conflict();
+  }
+
   /** The last statement's row is for `noteSaved`. */
   guarded(threadId: string, statements: readonly Statement[]): Statement[] {
-    if (this.#isOvertaken) throw conflict();
+    this.stopIfOvertaken();
     const { known } = this;
     const before: Statement[] = known?.text ? [] : [...sql.SCHEMA];
     if (known) before.push([sql.EXPECT_STAMP, [known.text, known.saves, this.#id]]);

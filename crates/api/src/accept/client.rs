@@ -70,8 +70,8 @@ impl Service for Client {
         candidate.hold(bytes);
     }
 
-    fn poll_place(candidate: &mut Candidate, context: &mut Context<'_>) -> Poll<()> {
-        candidate.poll_place(context)
+    fn poll_call(candidate: &mut Candidate, context: &mut Context<'_>) -> Poll<()> {
+        candidate.poll_call(context)
     }
 
     fn receive(&self, head: Parts, candidate: Option<Candidate>) -> Judged {

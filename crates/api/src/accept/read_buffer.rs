@@ -131,7 +131,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Counted<S> {
 
 #[cfg(test)]
 mod tests {
-    use roost_protocol::scheduler::memory::{Ledger, Use};
+    use roost_memory::{Ledger, Use};
 
     use super::*;
     use crate::base::connections::tests::connections;

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use roost_format::DatabaseName;
 use roost_host::Listener;
+use roost_memory::tuning::LOOK_AT_SOCKETS_EVERY;
 use roost_node::{Account, Node};
 use roost_protocol::pauses::LOOK_EVERY;
-use roost_protocol::scheduler::tuning::memory::LOOK_AT_SOCKETS_EVERY;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;

@@ -207,7 +207,7 @@ fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, BadCertificate> {
 
 #[cfg(test)]
 mod tests {
-    use roost_protocol::scheduler::memory::{Ledger, Use};
+    use roost_memory::{Ledger, Use};
     use rustls::crypto::cipher::OutboundPlainMessage;
     use rustls::{
         ClientConfig, ConnectionTrafficSecrets, ContentType, ProtocolVersion, RootCertStore,

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::task::AtomicWaker;
 use parking_lot::{Mutex, MutexGuard};
+use roost_node::long_wait;
 use roost_protocol::scheduler::cpu::CpuQueue;
 use roost_protocol::scheduler::tuning::cpu::{READING_PER_THREAD, REQUEST_STEP, SLICE};
 use roost_protocol::scheduler::{Account, End, Waiter};
@@ -86,12 +87,12 @@ impl Turns {
     }
 
     /// Runs the task of one HTTP/2 request.
-    async fn answer(self: Arc<Self>, account: Account, work: Pin<Box<impl Future<Output = ()>>>) {
+    async fn answer(self: Arc<Self>, account: Account, work: impl Future<Output = ()> + Unpin) {
         let (mut work, mut queued, cause) = (work, None, Arc::new(Cause::default()));
         let waker = Waker::from(cause.clone());
         poll_fn(|context| {
             cause.task.register(context.waker());
-            let mut poll = || work.as_mut().poll(&mut Context::from_waker(&waker));
+            let mut poll = || work.poll_unpin(&mut Context::from_waker(&waker));
             if cause.is_the_node.swap(false, Ordering::AcqRel) {
                 queued = None;
                 return poll();
@@ -213,7 +214,7 @@ impl Executor {
     pub fn execute(&self, work: impl Future<Output = ()> + Send + 'static) {
         // The request has just been admitted, so the connection is its tenant's.
         let Self(turns, connection) = self;
-        tokio::spawn(turns.clone().answer(connection.account(), Box::pin(work)));
+        tokio::spawn(turns.clone().answer(connection.account(), long_wait(work)));
     }
 }
 
@@ -222,7 +223,7 @@ mod tests {
     use std::future::pending;
     use std::sync::atomic::AtomicUsize;
 
-    use roost_protocol::scheduler::memory::Ledger;
+    use roost_memory::Ledger;
     use tokio::task::yield_now;
 
     use super::*;

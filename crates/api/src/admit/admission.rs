@@ -3,8 +3,8 @@
 use http::StatusCode;
 use http_body_util::{Either, Full};
 use hyper::body::Body as _;
-use roost_node::{Account, Failure, Node};
-use roost_protocol::scheduler::memory::Holder;
+use roost_memory::Holder;
+use roost_node::{Account, Failure, Node, long_wait};
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
@@ -60,7 +60,7 @@ impl Admission {
 
     /// `None` is for HTTP/2 to refuse the request's stream.
     pub async fn answer(&self, received: Box<Received>, mut body: RequestBody) -> Option<Reply> {
-        let Received { job, mut is_over_share, asked_first, open } = *received;
+        let Received { job, mut is_over_share, asked_first, mut open } = *received;
         if let Ok(Job::Answered(_)) = job {
             // HTTP/2 would go on taking it in, for nobody.
             body = Either::Right(Full::default());
@@ -73,7 +73,7 @@ impl Admission {
         // Every route has time limits of its own, so a connection is not idle while one runs.
         let _in_use = open.connection().begin_transfer();
         let (refusal, is_body_late) = match job {
-            Ok(job) => match Box::pin(self.routes.run(job, &mut body, open.connection())).await {
+            Ok(job) => match long_wait(self.routes.run(job, &mut body, &mut open)).await {
                 Ok(reply) => return Some(open.until_sent(reply)),
                 Err(Problem::Surplus) if is_http2 => return self.refuse_stream(),
                 Err(late @ Problem::BodyTooSlow) => (late.into_reply(), true),

@@ -1,8 +1,8 @@
 //! Admitting one call from a WebSocket.
 
 use bytes::Bytes;
-use roost_node::{Failure, Node, Request, shows_a_step};
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_memory::{Holder, Use};
+use roost_node::{Course, Failure, Node, Request};
 
 use crate::base::body;
 
@@ -18,6 +18,6 @@ pub async fn run(
     if !is_release {
         node.count_request(holder.account()).await?;
     }
-    let is_step = shows_a_step(&request.body);
+    let is_step = Course::of(&request.body) == Course::Step;
     body::hold(holder, node.request(request).await?, is_step)
 }

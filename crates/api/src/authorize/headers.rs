@@ -4,7 +4,7 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 use roost_node::ReadMode;
 
 use crate::base::access::Access;
-use crate::base::limits::MAX_KEY_BYTES;
+use crate::base::limits::{KEY_LASTS, MAX_KEY_BYTES};
 use crate::base::problem::Problem;
 use crate::token::UnixTime;
 
@@ -38,12 +38,20 @@ pub fn idempotency_key(headers: &HeaderMap, access: &Access) -> Result<Option<St
 }
 
 /// A copy that was held back until its key had expired would apply again. Only its sender knows its age.
-pub fn check_in_time(headers: &HeaderMap) -> Result<(), Problem> {
-    let Some(value) = headers.get(&ROOST_NOT_AFTER) else { return Ok(()) };
+///
+/// A date that is further off than a key lasts would prevent nothing, so it is refused too.
+pub fn check_in_time(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
+    let Some(value) = headers.get(&ROOST_NOT_AFTER) else { return Ok(None) };
     let last =
         value.to_str().ok().and_then(|text| text.parse().ok()).ok_or(Problem::BadNotAfter)?;
     let UnixTime(now) = UnixTime::now();
-    if now > last { Err(Problem::TooLate { now }) } else { Ok(()) }
+    if now > last {
+        Err(Problem::TooLate { now })
+    } else if last - now > KEY_LASTS.as_secs() && headers.contains_key(&IDEMPOTENCY_KEY) {
+        Err(Problem::DateOutlastsKey { now })
+    } else {
+        Ok(Some(last))
+    }
 }
 
 /// That client fails to parse a whole reply if there is an infinity in it.
@@ -61,6 +69,7 @@ pub fn is_python_client(headers: &HeaderMap) -> bool {
 pub fn read_mode(headers: &HeaderMap) -> Result<Option<ReadMode>, Problem> {
     let parse = |mode: &HeaderValue| match &*mode.as_bytes().to_ascii_lowercase() {
         b"quick" => Ok(ReadMode::Quick),
+        b"provisional" => Ok(ReadMode::Provisional),
         b"strict" => Ok(ReadMode::Strict),
         _ => Err(Problem::BadReadMode),
     };

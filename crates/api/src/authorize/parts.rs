@@ -12,7 +12,9 @@ use http::request::Parts;
 use super::headers::{ROOST_NOT_AFTER, ROOST_READ};
 use super::paths::Route;
 use super::socket;
+use super::waiting::{ROOST_AFTER_TXID, ROOST_WAIT, is_tail};
 use crate::base::job::{FleetRoute, Operation, ROOST_ROUTE, RuleRoute};
+use crate::base::leasing::{ROOST_FENCE, ROOST_LEASE};
 use crate::base::problem::Problem;
 
 pub fn check(route: &Route, head: &Parts) -> Result<(), Problem> {
@@ -28,7 +30,7 @@ pub fn check(route: &Route, head: &Parts) -> Result<(), Problem> {
         seen.push(name);
     }
     for name in head.headers.keys().filter(|name| must_be_heeded(name, head)) {
-        if !takes_header(route, name) {
+        if !takes_header(route, head, name) {
             return Err(Problem::UnheededHeader(name.clone()));
         }
         if head.headers.get_all(name).iter().nth(1).is_some() {
@@ -54,11 +56,16 @@ fn parameters(route: &Route, head: &Parts) -> Option<&'static [&'static str]> {
         // The value of `_` means nothing. It is for a client that polls, to defeat a cache.
         Route::Describe(_) => &["after_txid", "wait", "_"],
         Route::Whole(Operation::Export(_), _) => &["txid", "at", "_"],
+        Route::LeaseState(_) => &["name", "_"],
+        Route::Changes => &["prefix", "cursor", "limit", "wait", "_"],
+        Route::Due => &["prefix", "limit", "wait", "ttl"],
         Route::Fleet(List) => &["prefix", "after", "limit", "deleted", "long", "idle"],
         Route::Fleet(Nodes) => &["load", "history"],
         Route::Fleet(Rules(RuleRoute::Recount(_))) => &["after"],
         Route::Hrana(..)
         | Route::History(_)
+        | Route::Lease(_)
+        | Route::Settle(_)
         | Route::Restore(_)
         | Route::Whole(..)
         | Route::Fleet(Record(_) | Quarantine | Lift(_) | Rules(_)) => &[],
@@ -74,7 +81,16 @@ fn must_be_heeded(name: &HeaderName, head: &Parts) -> bool {
         || name == IF_NONE_MATCH && !head.method.is_safe()
 }
 
-fn takes_header(route: &Route, name: &HeaderName) -> bool {
+fn takes_header(route: &Route, head: &Parts, name: &HeaderName) -> bool {
+    if matches!(route, Route::Hrana(..)) && is_tail(&head.headers) {
+        return [&ROOST_AFTER_TXID, &ROOST_WAIT, &ROOST_READ, &ROOST_NOT_AFTER, &ROOST_ROUTE]
+            .contains(&name);
+    }
+    if name == ROOST_LEASE || name == ROOST_FENCE {
+        // A socket's fence holds for all its calls. A lease is taken by one request, whose reply has the fence.
+        let is_socket = matches!(route, Route::Describe(_)) && socket::is_asked_for(head);
+        return matches!(route, Route::Hrana(..)) || is_socket && name == ROOST_FENCE;
+    }
     let is_about_databases = match route {
         Route::Fleet(route) => matches!(route, FleetRoute::List | FleetRoute::Record(_)),
         _ => true,

@@ -16,8 +16,13 @@ pub enum Route {
     Version,
     Describe(DatabaseName),
     History(DatabaseName),
+    LeaseState(DatabaseName),
+    Lease(DatabaseName),
+    Settle(DatabaseName),
     Restore(DatabaseName),
     Whole(Operation, DatabaseName),
+    Changes,
+    Due,
     Health,
     Ready,
     Fleet(FleetRoute),
@@ -45,6 +50,8 @@ impl Route {
             ["db", name, "record", "", ""] => Self::Fleet(Record(name.parse()?)),
             ["db", name, "file", "", ""] => Self::Whole(Operation::Export(None), name.parse()?),
             ["db", name, "history", "", ""] => Self::History(name.parse()?),
+            ["db", name, "lease", "", ""] => Self::LeaseState(name.parse()?),
+            ["db", name, "settle", "", ""] => Self::Settle(name.parse()?),
             ["db", name, "restore", "", ""] => Self::Restore(name.parse()?),
             ["db", name, "fork", "", ""] => Self::Whole(Operation::Fork, name.parse()?),
             // The condition is in the path, since a node or a proxy may ignore an unknown header.
@@ -52,6 +59,8 @@ impl Route {
                 let txid = TxId(txid.parse().or(Err(Problem::BadTxId))?);
                 Self::Whole(Operation::DeleteAt(txid), name.parse()?)
             }
+            ["changes", "", "", "", ""] => Self::Changes,
+            ["due", "", "", "", ""] => Self::Due,
             ["health", "", "", "", ""] => Self::Health,
             ["ready", "", "", "", ""] => Self::Ready,
             ["fleet", "", "", "", ""] => Self::Fleet(Nodes),
@@ -85,10 +94,21 @@ impl Route {
         use Operation::{Delete, DeleteAt, Export, Fork, Import};
         let allowed = match (self, method) {
             (
-                route @ (Self::Hrana(..) | Self::Restore(_) | Self::Whole(Fork, _)),
+                route @ (Self::Hrana(..)
+                | Self::Due
+                | Self::Settle(_)
+                | Self::Restore(_)
+                | Self::Whole(Fork, _)),
                 &Method::POST,
             ) => return Ok(route),
-            (Self::Hrana(..) | Self::Restore(_) | Self::Whole(Fork, _), _) => "POST",
+            (
+                Self::Hrana(..)
+                | Self::Due
+                | Self::Settle(_)
+                | Self::Restore(_)
+                | Self::Whole(Fork, _),
+                _,
+            ) => "POST",
             (route @ (Self::Fleet(Lift(_)) | Self::Whole(DeleteAt(_), _)), &Method::DELETE) => {
                 return Ok(route);
             }
@@ -101,6 +121,8 @@ impl Route {
             (Self::Fleet(Rules(route)), _) => route.allowed_methods(),
             (route, &Method::GET | &Method::HEAD) => return Ok(route),
             (Self::Describe(name), &Method::DELETE) => return Ok(Self::Whole(Delete, name)),
+            (Self::LeaseState(name), &Method::POST) => return Ok(Self::Lease(name)),
+            (Self::LeaseState(_), _) => "GET, HEAD, POST",
             (Self::Describe(_), _) => "GET, HEAD, DELETE",
             (Self::Whole(Export(_), name), &Method::PUT) => return Ok(Self::Whole(Import, name)),
             (Self::Whole(..), _) => "GET, HEAD, PUT",

@@ -22,16 +22,17 @@ use super::headers::{
 };
 use super::origins::{self, Origin};
 use super::paths::Route;
-use super::waiting::wait_in;
+use super::waiting::{changes_in, due_in, is_tail, wait_in, wait_of_tail};
 use super::{parts, socket};
 use crate::admit::admission::Received;
 use crate::base::access::{Access, Denied};
 use crate::base::body::RequestBody;
 use crate::base::connections::{Connection, OpenRequest};
 use crate::base::job::{FleetHead, Job, Operation, Pass, ROOST_ROUTE, SqlHead};
-use crate::base::point;
 use crate::base::problem::Problem;
 use crate::base::reply::{Reply, json_reply};
+use crate::base::{leasing, point};
+use crate::token::UnixTime;
 
 /// A request between its two steps.
 pub struct Judged {
@@ -51,8 +52,8 @@ impl Candidate {
         self.attempt.hold(&self.account, bytes);
     }
 
-    pub fn poll_place(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        self.attempt.poll_place(context)
+    pub fn poll_call(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.attempt.poll_call(context)
     }
 }
 
@@ -72,7 +73,7 @@ impl Authorizer {
 
     /// In an overload, finds whose SQL a request is, by its path and token alone. That lets it do nothing.
     pub fn screen(&self, head: &Parts, connection: &Connection) -> Option<Candidate> {
-        if !self.node.is_judging_attempts() {
+        if !self.node.is_judging_attempts() || is_tail(&head.headers) {
             return None;
         }
         let Ok(Route::Hrana(name, _)) = Route::find(&head.method, head.uri.path()) else {
@@ -85,7 +86,7 @@ impl Authorizer {
             connection.belongs_to(&account.tenant);
         }
         connection.note_use();
-        Some(Candidate { account, attempt: self.begin_attempt(&head.headers) })
+        Some(Candidate { account, attempt: self.begin_attempt(&head.headers, &access) })
     }
 
     /// Unless it is surplus, it must still be received.
@@ -102,8 +103,9 @@ impl Authorizer {
         ruling
     }
 
-    fn begin_attempt(&self, headers: &HeaderMap) -> Attempt {
-        self.node.begin_attempt(headers.get(&IDEMPOTENCY_KEY).map(HeaderValue::as_bytes))
+    fn begin_attempt(&self, headers: &HeaderMap, access: &Access) -> Attempt {
+        let key = headers.get(&IDEMPOTENCY_KEY).map(HeaderValue::as_bytes);
+        self.node.begin_attempt(key, access.caller().read_only)
     }
 
     /// `None` is for HTTP/2 to refuse the request's stream.
@@ -132,12 +134,12 @@ impl Authorizer {
             (false, true) => {}
             (false, false) => self.guard.check_sender(&head)?,
         }
-        check_in_time(&head.headers)?;
+        let not_after_s = check_in_time(&head.headers)?;
         let (headers, connection) = (&head.headers, open.connection().clone());
         let access = |database: Option<&DatabaseName>| {
             let access = self.guard.admit_bearer(headers, connection.client())?;
             access.stands(&self.node, database)?;
-            Ok::<_, Problem>(access.after_pauses(connection.pauses()))
+            Ok::<_, Problem>(access.by(connection.tag(), connection.pauses()).dated(not_after_s))
         };
         type Needs = fn(&Access, &DatabaseName) -> Result<Account, Denied>;
         let mut pass = |name: DatabaseName, needs: Needs| {
@@ -149,16 +151,23 @@ impl Authorizer {
         parts::check(&route, &head)?;
         let read = read_mode(headers)?;
         Ok(match route {
+            Route::Hrana(name, endpoint) if is_tail(headers) => {
+                let pass = pass(name, Access::read)?;
+                let read = pass.access.read_mode(read);
+                Job::Tail(pass, endpoint, wait_of_tail(headers)?, read)
+            }
             Route::Hrana(name, endpoint) => {
                 let pass = pass(name, Access::read)?;
                 let sql = SqlHead {
                     endpoint,
                     idempotency_key: idempotency_key(headers, &pass.access)?,
-                    read,
+                    read: pass.access.read_mode(read),
+                    leasing: leasing::in_headers(headers)?,
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
                     drops_errors: endpoint != Endpoint::Cursor && is_python_client(headers),
-                    attempt: candidate.map_or_else(|| self.begin_attempt(headers), |it| it.attempt),
+                    attempt: candidate
+                        .map_or_else(|| self.begin_attempt(headers, &pass.access), |it| it.attempt),
                 };
                 Job::Sql(pass, sql)
             }
@@ -167,9 +176,29 @@ impl Authorizer {
             }
             Route::Describe(name) => {
                 let pass = pass(name, Access::read)?;
+                let read = pass.access.read_mode(read);
                 Job::Describe(pass, wait_in(head.uri.query().unwrap_or_default())?, read)
             }
-            Route::History(name) => Job::History(pass(name, Access::read)?, read),
+            Route::History(name) => {
+                let pass = pass(name, Access::read)?;
+                let read = pass.access.read_mode(read);
+                Job::History(pass, read)
+            }
+            Route::LeaseState(name) => {
+                let pass = pass(name, Access::read)?;
+                let read = pass.access.read_mode(read);
+                Job::LeaseState(pass, leasing::name_in(head.uri.query().unwrap_or_default())?, read)
+            }
+            Route::Lease(name) => {
+                let pass = pass(name, Access::read)?;
+                let key = idempotency_key(headers, &pass.access)?;
+                Job::Lease(pass, key)
+            }
+            Route::Settle(name) => {
+                let pass = pass(name, Access::read)?;
+                let key = idempotency_key(headers, &pass.access)?.filter(|_| not_after_s.is_some());
+                Job::Settle(pass, key.ok_or(Problem::BadSettlement)?)
+            }
             Route::Restore(name) => {
                 let pass = pass(name, Access::rewind)?;
                 let key = idempotency_key(headers, &pass.access)?;
@@ -189,6 +218,20 @@ impl Authorizer {
                 let key = idempotency_key(headers, &pass.access)?;
                 Job::Whole(pass, operation, key)
             }
+            Route::Changes => {
+                let (access, mut query) = (access(None)?, changes_in(head.uri.query())?);
+                let account;
+                (query.names, account) = access.names(&query.names.prefix)?;
+                let holder = self.admission.charge(open, &account)?;
+                Job::Changes(Pass { access, holder }, Box::new(query))
+            }
+            Route::Due => {
+                let (access, mut query) = (access(None)?, due_in(head.uri.query())?);
+                let account;
+                (query.names, account) = access.names(&query.names.prefix)?;
+                let holder = self.admission.charge(open, &account)?;
+                Job::Due(Pass { access, holder }, Box::new(query))
+            }
             Route::Fleet(route) => {
                 let access = access(None)?;
                 route.check(&head.method, &access)?;
@@ -199,9 +242,10 @@ impl Authorizer {
             }
             Route::Console(file) => Job::Answered(file.reply()),
             Route::Ready if !self.node.is_ready() => return Err(Problem::NotReady),
-            Route::Ready | Route::Health | Route::Version => {
-                Job::Answered(json_reply(&json!({ "ok": true })))
+            Route::Health => {
+                Job::Answered(json_reply(&json!({ "ok": true, "now": UnixTime::now().0 })))
             }
+            Route::Ready | Route::Version => Job::Answered(json_reply(&json!({ "ok": true }))),
         })
     }
 }

@@ -127,6 +127,7 @@ mod tests {
         let token = key.sign(&Claims {
             scope: Scope::Admin,
             mode: Mode::ReadWrite,
+            reads: None,
             issued: None,
             tenant: None,
             subject: None,

@@ -2,17 +2,20 @@
 
 use std::fmt::Write;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 
+use roost_format::index::Names;
 use roost_format::{DatabaseName, Sender, Tenant, TokenId};
-use roost_node::{Account, Admitted, Caller, Failure, Node, Subject};
+use roost_node::{Account, Admitted, Caller, Failure, Node, Particulars, ReadMode, Subject};
 
-use crate::token::{BadToken, Claims, KeyId, Mode, Scope, UnixTime};
+use crate::token::{BadToken, Claims, KeyId, Mode, Reads, Scope, UnixTime};
 
 /// What a valid token allows.
 #[derive(Clone, Debug)]
 pub struct Access {
     scope: Scope,
     mode: Mode,
+    reads: Option<Reads>,
     /// `None` if each database is its own.
     tenant: Option<Tenant>,
     caller: Caller,
@@ -28,9 +31,12 @@ impl Access {
         let (read_only, has_tenant) = (mode == Mode::ReadOnly, tenant.is_some());
         let admitted =
             Some(Admitted { signer: Some(key.signer()), is_suspendable: has_tenant, pauses: 0 });
-        let caller = Caller { subject, read_only, sender, has_tenant, admitted };
+        let has_prefix = Some(matches!(scope, Scope::Prefix(_)));
+        let particulars = Particulars { has_prefix, ..Particulars::default() };
+        let caller = Caller { subject, read_only, sender, has_tenant, admitted, particulars };
         let subject_in_format_1 = Subject::in_format_1(claims.subject.as_deref());
-        Self { scope, mode, tenant, caller, subject_in_format_1, expires: Some(claims.expires) }
+        let (reads, expires) = (claims.reads, Some(claims.expires));
+        Self { scope, mode, reads, tenant, caller, subject_in_format_1, expires }
     }
 
     /// Nothing tells an operator from a client, so it is the database, as its own tenant, that is suspended.
@@ -41,6 +47,7 @@ impl Access {
         Self {
             scope: Scope::Admin,
             mode: Mode::ReadWrite,
+            reads: None,
             tenant: None,
             caller,
             subject_in_format_1: Subject::NOBODY,
@@ -48,9 +55,17 @@ impl Access {
         }
     }
 
-    /// For a request that arrived after so many of the node's [pauses](Node::pauses).
-    pub fn after_pauses(mut self, pauses: u16) -> Self {
+    /// For a request that came by this connection, after so many of the node's [pauses](Node::pauses).
+    pub fn by(mut self, connection: NonZeroU32, pauses: u16) -> Self {
+        self.caller.particulars.connection = Some(connection);
         self.caller.admitted.iter_mut().for_each(|admitted| admitted.pauses = pauses);
+        self
+    }
+
+    /// For a request with this `Roost-Not-After`.
+    pub fn dated(mut self, not_after_s: Option<u64>) -> Self {
+        self.caller.particulars.not_after_s =
+            not_after_s.and_then(|it| NonZeroU32::new(it.try_into().ok()?));
         self
     }
 
@@ -71,6 +86,14 @@ impl Access {
         let mut both = String::with_capacity(2 * (key.len() + 41));
         write!(both, "{}/{key}\n{former}/{key}", self.caller).expect("it is written to memory");
         both
+    }
+
+    /// What a request's header asks for, or else its token.
+    pub fn read_mode(&self, asked: Option<ReadMode>) -> Option<ReadMode> {
+        asked.or(self.reads.map(|reads| match reads {
+            Reads::Quick => ReadMode::Quick,
+            Reads::Provisional => ReadMode::Provisional,
+        }))
     }
 
     pub fn caller(&self) -> Caller {
@@ -102,6 +125,25 @@ impl Access {
         }
         let tenant = self.tenant.clone().unwrap_or_else(|| name.clone().into());
         Ok(Account { tenant, database: name.clone() })
+    }
+
+    /// Those of the names with this prefix that the token covers, and who pays for a request about them.
+    pub fn names(&self, prefix: &str) -> Result<(Names, Account), Denied> {
+        let (own, is_exact) = match &self.scope {
+            Scope::Database(only) => (only.as_str(), true),
+            Scope::Prefix(own) => (own.as_str(), false),
+            Scope::Admin => ("", false),
+            Scope::Metrics => return Err(Denied::OtherPrefix),
+        };
+        let prefix = match prefix {
+            _ if own.starts_with(prefix) => own,
+            _ if prefix.starts_with(own) && !is_exact => prefix,
+            _ => return Err(Denied::OtherPrefix),
+        };
+        let database = DatabaseName::internal("index");
+        let of_tenant = |tenant: &Tenant| Account { tenant: tenant.clone(), database };
+        let account = self.tenant.as_ref().map_or_else(|| self.fleet_account(), of_tenant);
+        Ok((Names { prefix: prefix.into(), is_exact }, account))
     }
 
     /// For deleting it, or giving it other contents.
@@ -151,6 +193,8 @@ pub enum Denied {
     BadToken(#[from] BadToken),
     #[error("this token does not cover the database {0}")]
     OtherDatabase(DatabaseName),
+    #[error("this token covers no database with that prefix")]
+    OtherPrefix,
     #[error("this token is read-only")]
     ReadOnly,
     #[error("this token is for SQL alone, and may not delete, import or fork")]

@@ -10,9 +10,9 @@ use http::header::CONTENT_LENGTH;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body, Frame};
-use roost_node::{Failure, shows_a_step};
-use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
+use roost_memory::tuning::{LOOK_AT_CLIENTS_EVERY, REQUEST_BYTES};
+use roost_memory::{Cause, Charge, Holder, OverShare, Use};
+use roost_node::{Course, Failure};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -215,7 +215,7 @@ pub async fn collect(
             return Err(Problem::TooLarge);
         }
         if bytes.is_empty() && body.is_end_stream() {
-            charge.allow_overdraft(shows_a_step(&chunk));
+            charge.allow_overdraft(Course::of(&chunk) == Course::Step);
             charge.resize_or_wait(chunk.len(), sleep).await.map_err(Failure::from)?;
             // HTTP/1's is copied, or it would keep all of the buffer that it was read into.
             return Ok(if connection.is_multiplexed() {
@@ -228,7 +228,7 @@ pub async fn collect(
         bytes.extend_from_slice(&chunk);
         // Only as the buffer doubles, so that many small chunks cost no more to search than a few large ones.
         if bytes.capacity() > capacity {
-            charge.allow_overdraft(charge.may_overdraw() || shows_a_step(&bytes));
+            charge.allow_overdraft(charge.may_overdraw() || Course::of(&bytes) == Course::Step);
         }
         // Or unfinished bodies would be a backlog for which each finished one is refused.
         if !charge.may_overdraw() {
@@ -298,8 +298,8 @@ mod tests {
     use futures::{FutureExt, Stream, StreamExt};
     use http_body_util::Full;
     use roost_format::DatabaseName;
+    use roost_memory::Ledger;
     use roost_node::Account;
-    use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
     use crate::base::connections::tests::connections;

@@ -17,7 +17,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
@@ -25,12 +27,10 @@ use http_body_util::{Either, Full, StreamBody};
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, Tenant};
+use roost_memory::tuning::{REQUEST_BYTES, UNPAID_REQUEST_BYTES, connections_bytes};
+use roost_memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_node::ReadMode;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::memory::{
-    REQUEST_BYTES, UNPAID_REQUEST_BYTES, connections_bytes,
-};
 use tokio_util::sync::CancellationToken;
 
 use super::reply::{Reply, holding};
@@ -219,9 +219,17 @@ pub struct Upgrade {
     pub stream: OnUpgrade,
     pub name: DatabaseName,
     pub read: Option<ReadMode>,
+    /// The fence that all its calls bear.
+    pub leasing: Option<Box<roost_node::Leasing>>,
 }
 
 impl Connection {
+    /// Tells it from the other connections of the whole fleet, but for a rare collision.
+    pub fn tag(&self) -> NonZeroU32 {
+        static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        NonZeroU32::MIN | SEED.hash_one(self.id) as u32
+    }
+
     pub fn client(&self) -> IpAddr {
         self.client
     }
@@ -405,6 +413,14 @@ impl OpenRequest {
         }
     }
 
+    /// Its head is not charged during a `wait` for a change, which has a charge of its own.
+    pub async fn while_idle<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        self.paid.iter_mut().for_each(|paid| paid.resize(0));
+        let ended = wait.await;
+        self.paid.iter_mut().for_each(|paid| paid.resize(REQUEST_BYTES));
+        ended
+    }
+
     pub fn until_sent(mut self, reply: Reply) -> Reply {
         self.paid.iter_mut().for_each(|paid| paid.resize(REQUEST_BYTES));
         reply.map(|body| match body {
@@ -431,7 +447,7 @@ impl Drop for OpenRequest {
 pub mod tests {
     use std::net::Ipv4Addr;
 
-    use roost_protocol::scheduler::memory::Ledger;
+    use roost_memory::Ledger;
 
     use super::*;
     use crate::base::reply::reply;

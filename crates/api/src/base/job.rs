@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use http::{HeaderName, Method};
-use roost_format::{DatabaseName, Point, Tenant, TokenId, TxId};
+use roost_format::{DatabaseName, LeaseName, Point, Tenant, TokenId, TxId};
 use roost_hrana::Endpoint;
-use roost_node::{Attempt, ReadMode};
-use roost_protocol::scheduler::memory::Holder;
+use roost_memory::Holder;
+use roost_node::{Attempt, ChangesQuery, DueQuery, Leasing, ReadMode};
 
 use super::access::{Access, Denied};
 use super::reply::Reply;
@@ -19,11 +19,17 @@ pub static ROOST_ROUTE: HeaderName = HeaderName::from_static("roost-route");
 pub enum Job {
     Answered(Reply),
     Sql(Pass, SqlHead),
+    Tail(Pass, Endpoint, Wait, Option<ReadMode>),
     Describe(Pass, Option<Wait>, Option<ReadMode>),
     History(Pass, Option<ReadMode>),
-    /// With its idempotency key, as is the next.
+    LeaseState(Pass, LeaseName, Option<ReadMode>),
+    /// With its idempotency key, as are the next three.
+    Settle(Pass, String),
+    Lease(Pass, Option<String>),
     Restore(Pass, Option<String>),
     Whole(Pass, Operation, Option<String>),
+    Changes(Pass, Box<ChangesQuery>),
+    Due(Pass, Box<DueQuery>),
     Fleet(Access, FleetRoute, FleetHead),
 }
 
@@ -33,7 +39,7 @@ pub struct Pass {
     pub holder: Holder,
 }
 
-/// A description is wanted once a transaction after `after` is durable, or when `limit` has passed.
+/// An answer is wanted once a transaction after `after` is durable, or when `limit` has passed.
 pub struct Wait {
     pub after: TxId,
     pub limit: Duration,
@@ -43,6 +49,7 @@ pub struct SqlHead {
     pub endpoint: Endpoint,
     pub idempotency_key: Option<String>,
     pub read: Option<ReadMode>,
+    pub leasing: Option<Box<Leasing>>,
     pub wants_route: bool,
     pub finite_floats: bool,
     pub drops_errors: bool,
@@ -55,6 +62,8 @@ impl Job {
         matches!(
             self,
             Self::Sql(..)
+                | Self::Tail(..)
+                | Self::Lease(..)
                 | Self::Restore(..)
                 | Self::Whole(_, Operation::Import | Operation::Fork, _)
                 | Self::Fleet(_, FleetRoute::Rules(RuleRoute::Revocation(_)), _)

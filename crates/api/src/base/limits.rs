@@ -9,3 +9,9 @@ pub const STREAM_WINDOW_BYTES: usize = 2 << 20;
 
 /// For a change of a database.
 pub const MAX_WAIT: std::time::Duration = std::time::Duration::from_secs(300);
+/// In one page of the feed.
+pub const MAX_CHANGES: usize = 10_000;
+/// In one reply to a worker.
+pub const MAX_TIMERS: usize = 1000;
+/// How long an idempotency key is promised to last.
+pub const KEY_LASTS: std::time::Duration = std::time::Duration::from_secs(600);

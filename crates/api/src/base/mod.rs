@@ -8,6 +8,7 @@ pub mod access;
 pub mod body;
 pub mod connections;
 pub mod job;
+pub mod leasing;
 pub mod limits;
 pub mod point;
 pub mod problem;

@@ -2,13 +2,13 @@
 
 use http::header::{ALLOW, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderName, HeaderValue, StatusCode};
-use roost_format::{BadName, BadTime};
+use roost_format::{BadLease, BadName, BadTime};
 use roost_hrana::socket::Refusal;
 use roost_node::Failure;
 use serde_json::json;
 
 use super::access::Denied;
-use super::limits::{MAX_BODY_BYTES, MAX_KEY_BYTES, MAX_WAIT};
+use super::limits::{MAX_BODY_BYTES, MAX_CHANGES, MAX_KEY_BYTES, MAX_TIMERS, MAX_WAIT};
 use super::reply::{Reply, json_reply};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +28,7 @@ pub enum Problem {
     BadName(#[from] BadName),
     #[error("send one Idempotency-Key of 1 to {MAX_KEY_BYTES} ASCII characters, such as a UUID")]
     BadKey,
-    #[error("Roost-Read takes only the values quick and strict")]
+    #[error("Roost-Read takes only the values quick, provisional and strict")]
     BadReadMode,
     #[error(
         "this request takes {}, and so not `{name:.64}`",
@@ -51,8 +51,22 @@ pub enum Problem {
         "by this node's clock, Roost-Not-After has passed, so this copy of the request was not executed"
     )]
     TooLate { now: u64 },
+    #[error(
+        "by this node's clock, Roost-Not-After is over ten minutes off, which is longer than a key lasts, so this copy of the request was not executed"
+    )]
+    DateOutlastsKey { now: u64 },
+    #[error(
+        "to settle a request, send its Idempotency-Key, and as Roost-Not-After the time eight minutes after its first copy was sent"
+    )]
+    BadSettlement,
     #[error(r#"the body must name the copy, as in {{"to": "NAME"}}"#)]
     BadFork,
+    #[error(r#"the body must be as in {{"name": "run", "ttl": "30s"}}, with a "fence" to renew or release"#)]
+    BadLeaseBody,
+    #[error(transparent)]
+    BadLease(#[from] BadLease),
+    #[error("{0}. The headers are as in `Roost-Lease: run; ttl=30s` and `Roost-Fence: FENCE`")]
+    BadLeaseHeader(BadLease),
     #[error("a txid is a whole number, as GET /db/NAME gives it")]
     BadTxId,
     #[error(
@@ -60,6 +74,12 @@ pub enum Problem {
         MAX_WAIT.as_secs()
     )]
     BadWait,
+    #[error(
+        "a tail takes `Roost-After-Txid: N`, and `Roost-Wait: TIME` with a unit, of at most {}s. \
+         It cannot be a step of a transaction",
+        MAX_WAIT.as_secs()
+    )]
+    BadTail,
     #[error(r#"name one state, by its txid or its time, as in {{"txid": 7}} or {{"at": "2030-01-31T09:30:00Z"}}"#)]
     BadPoint,
     #[error(transparent)]
@@ -75,6 +95,16 @@ pub enum Problem {
         roost_node::ListingQuery::MAX_LIMIT
     )]
     BadListing,
+    #[error(
+        "/changes takes prefix=START_OF_A_NAME, a cursor that it has given, limit=1..{MAX_CHANGES}, and wait=TIME with a unit, of at most {}s",
+        MAX_WAIT.as_secs()
+    )]
+    BadChanges,
+    #[error(
+        "/due takes prefix=START_OF_A_NAME, limit=1..{MAX_TIMERS}, wait=TIME with a unit, of at most {}s, and ttl=1s..24h",
+        MAX_WAIT.as_secs()
+    )]
+    BadDue,
     #[error("the body is over {} MiB; split the work into smaller requests", MAX_BODY_BYTES >> 20)]
     TooLarge,
     #[error(
@@ -111,6 +141,8 @@ impl Problem {
             Self::Denied(why) => (StatusCode::FORBIDDEN, why.code()),
             Self::BadName(_) => (StatusCode::BAD_REQUEST, "BAD_NAME"),
             Self::BadFork
+            | Self::BadLeaseBody
+            | Self::BadLease(_)
             | Self::UnheededParameter { .. }
             | Self::RepeatedParameter(_)
             | Self::UnheededBody
@@ -119,6 +151,8 @@ impl Problem {
             | Self::BadPoint
             | Self::BadTime(_)
             | Self::BadListing
+            | Self::BadChanges
+            | Self::BadDue
             | Self::BadSurvey
             | Self::BadRule(_) => (StatusCode::BAD_REQUEST, "BAD_REQUEST"),
             Self::BadKey
@@ -126,8 +160,14 @@ impl Problem {
             | Self::RepeatedHeader(_)
             | Self::BadReadMode
             | Self::BadNotAfter
+            | Self::BadSettlement
+            | Self::BadTail
+            | Self::BadLeaseHeader(_)
             | Self::BadHandshake(_) => (StatusCode::BAD_REQUEST, "BAD_HEADER"),
-            Self::TooLate { .. } => (StatusCode::PRECONDITION_FAILED, "TOO_LATE"),
+            // Clients of every release mend their dates when they get this code.
+            Self::TooLate { .. } | Self::DateOutlastsKey { .. } => {
+                (StatusCode::PRECONDITION_FAILED, Failure::TOO_LATE)
+            }
             Self::TooLarge | Self::TooLargeForNode => {
                 (StatusCode::PAYLOAD_TOO_LARGE, Failure::BODY_TOO_LARGE)
             }
@@ -163,7 +203,7 @@ impl Problem {
     pub fn into_reply(self) -> Reply {
         let (status, code) = self.status_and_code();
         let mut body = json!({ "message": self.message(), "code": code });
-        if let Self::TooLate { now } = self {
+        if let Self::TooLate { now } | Self::DateOutlastsKey { now } = self {
             // A client whose clock is wrong dates its next copy by this.
             body["now"] = now.into();
         }
@@ -185,16 +225,25 @@ impl Problem {
 fn status_of(code: &str) -> StatusCode {
     match code {
         Failure::NO_SUCH_DATABASE => StatusCode::NOT_FOUND,
-        Failure::DATABASE_CHANGED | Failure::DATABASE_EXISTS | Failure::KEYS_LOST => {
-            StatusCode::CONFLICT
-        }
+        Failure::DATABASE_CHANGED
+        | Failure::DATABASE_EXISTS
+        | Failure::KEYS_LOST
+        | Failure::CANCELLED
+        | Failure::STEP_OF_TRANSACTION
+        | Failure::LEASE_HELD
+        | Failure::FENCED
+        | Failure::TOO_MANY_LEASES => StatusCode::CONFLICT,
         Failure::TOKEN_INVALID | Failure::TOKEN_REVOKED => StatusCode::UNAUTHORIZED,
         Failure::TENANT_SUSPENDED
+        | Failure::FORBIDDEN
         | Failure::QUARANTINED
         | Failure::DATABASE_QUOTA
         | Failure::STORAGE_QUOTA => StatusCode::FORBIDDEN,
+        Failure::TOO_LATE => StatusCode::PRECONDITION_FAILED,
         Failure::RATE_LIMITED => StatusCode::TOO_MANY_REQUESTS,
-        Failure::REPLY_DELETED | Failure::HISTORY_EXPIRED => StatusCode::GONE,
+        Failure::REPLY_DELETED | Failure::HISTORY_EXPIRED | Failure::CURSOR_EXPIRED => {
+            StatusCode::GONE
+        }
         Failure::FILE_TOO_LARGE | Failure::BODY_TOO_LARGE | Failure::TOO_LARGE_FOR_NODE => {
             StatusCode::PAYLOAD_TOO_LARGE
         }

@@ -7,10 +7,13 @@
 //! Nothing here knows which node owns a database. The node's `frontend` finds that.
 
 mod admin;
+mod changes;
 mod dispatch;
+mod due;
 mod errors;
 mod files;
 mod history;
+mod leases;
 mod listing;
 pub mod routes;
 mod rules;

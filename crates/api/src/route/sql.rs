@@ -1,17 +1,20 @@
-//! The routes to one database's owner: running SQL, and describing the database.
+//! The routes to one database's owner: running SQL, settling a key, and describing the database.
 
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
 use roost_hrana::{Endpoint, with_drops_errors, with_finite_floats};
-use roost_node::{Account, Failure, ReadMode, Request, Response, Ruling, shows_a_step};
+use roost_memory::Holder;
+use roost_node::{Account, Course, Failure, ReadMode, Request, Response, Ruling};
 use serde_json::json;
 
 use super::routes::Routes;
 use crate::base::body::{self, RequestBody, drop_rest};
-use crate::base::connections::Connection;
+use crate::base::connections::{Connection, OpenRequest};
 use crate::base::job::{Pass, ROOST_ROUTE, SqlHead, Wait};
+use crate::base::leasing::ROOST_FENCE;
 use crate::base::problem::Problem;
 use crate::base::reply::{JSON, ROOST_TXID, Reply, json_reply, reply};
 
@@ -30,16 +33,14 @@ impl Routes {
             endpoint,
             idempotency_key,
             read: mode,
+            leasing,
             wants_route,
             finite_floats,
             drops_errors,
             mut attempt,
         } = head;
         let account @ Account { tenant, database: name } = holder.account();
-        let read = {
-            let read = pin!(self.count_while(account, body::read(&holder, connection, body)));
-            attempt.unless_it_waits(read).await
-        };
+        let read = self.count_while(account, body::read(&holder, connection, body)).await;
         if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
             drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
             attempt.end();
@@ -61,7 +62,8 @@ impl Routes {
         let body = if drops_errors { with_drops_errors(body) } else { body };
         self.confirm(&access, Some(name)).await?;
         let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
-        let (tenant, caller, is_step) = (tenant.clone(), access.caller(), shows_a_step(&body));
+        let (tenant, caller, is_step) =
+            (tenant.clone(), access.caller(), Course::of(&body) == Course::Step);
         let request = Request {
             name: name.clone(),
             tenant,
@@ -70,20 +72,49 @@ impl Routes {
             body,
             idempotency_key,
             read: mode,
+            leasing,
         };
         let answer = self.node.respond_after(attempt.take_arrival(), request).await;
         attempt.end();
-        let Response { body, txid } = answer?;
-        let mut reply = reply(content_type, body::hold(&holder, body, is_step)?);
-        if let Some(txid) = txid {
-            let mut value = http::HeaderValue::from(txid.0);
-            // This keeps it out of HTTP/2's table of headers, which each reply would search and then churn.
-            value.set_sensitive(true);
-            reply.headers_mut().insert(&ROOST_TXID, value);
-        }
+        let mut reply = answered(content_type, &holder, answer?, is_step)?;
         if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }
+        Ok(body::in_pieces(holder, reply))
+    }
+
+    pub async fn tail(
+        &self,
+        Pass { access, holder }: Pass,
+        (endpoint, Wait { after, limit }, read): (Endpoint, Wait, Option<ReadMode>),
+        body: &mut RequestBody,
+        open: &mut OpenRequest,
+    ) -> Result<Reply, Problem> {
+        let account @ Account { tenant, database: name } = holder.account();
+        // The node charges the copy as a wait. The original may keep a connection's whole buffer.
+        let body =
+            Box::pin(self.count_while(account, body::read(&holder, open.connection(), body)));
+        let body = Bytes::copy_from_slice(&body.await?.0);
+        if Course::of(&body) == Course::Step {
+            return Err(Problem::BadTail);
+        }
+        self.confirm(&access, Some(name)).await?;
+        let (name, tenant, caller) = (name.clone(), tenant.clone(), access.caller());
+        let (idempotency_key, leasing) = (None, None);
+        let request =
+            Request { name, tenant, caller, endpoint, body, idempotency_key, read, leasing };
+        let response = open.while_idle(pin!(self.node.tail(request, after, limit))).await?;
+        let content_type = if endpoint == Endpoint::Cursor { JSON_LINES } else { JSON };
+        let reply = answered(content_type, &holder, response, false)?;
+        Ok(body::in_pieces(holder, reply))
+    }
+
+    pub async fn settle(&self, Pass { access, holder }: Pass, key: &str) -> Result<Reply, Problem> {
+        let account = holder.account();
+        self.node.count_request(account).await?;
+        self.confirm(&access, Some(&account.database)).await?;
+        let response = self.node.settle(account, access.caller(), key).await?;
+        let reply = answered(JSON, &holder, response, false)?;
         Ok(body::in_pieces(holder, reply))
     }
 
@@ -92,15 +123,18 @@ impl Routes {
         pass: Pass,
         wait: Option<Wait>,
         read: Option<ReadMode>,
+        open: &mut OpenRequest,
     ) -> Result<Reply, Problem> {
         let Pass { access, holder } = pass;
         let account @ Account { database: name, .. } = holder.account();
         self.node.count_request(account).await?;
         self.confirm(&access, Some(name)).await?;
         let found = match wait {
-            None => self.node.describe_by(account, read).await?,
+            // Boxed, or an idle wait would have room for it.
+            None => Box::pin(self.node.describe_by(account, read)).await?,
             Some(Wait { after, limit }) => {
-                let found = self.node.wait_for_change(account, after, limit, read).await?;
+                let wait = pin!(self.node.wait_for_change(account, after, limit, read));
+                let found = open.while_idle(wait).await?;
                 self.confirm(&access, Some(name)).await?;
                 found
             }
@@ -114,6 +148,26 @@ impl Routes {
             "size_bytes": found.size_bytes,
         })))
     }
+}
+
+fn answered(
+    content_type: &'static str,
+    holder: &Holder,
+    Response { body, txid, fence }: Response,
+    is_step: bool,
+) -> Result<Reply, Problem> {
+    let mut reply = reply(content_type, body::hold(holder, body, is_step)?);
+    if let Some(txid) = txid {
+        let mut value = HeaderValue::from(txid.0);
+        // This keeps it out of HTTP/2's table of headers, which each reply would search and then churn.
+        value.set_sensitive(true);
+        reply.headers_mut().insert(&ROOST_TXID, value);
+    }
+    if let Some(fence) = fence {
+        let value = fence.to_string().try_into().expect("a fence is printable");
+        reply.headers_mut().insert(&ROOST_FENCE, value);
+    }
+    Ok(reply)
 }
 
 /// A node's name may be any text, so each is given as a tag.

@@ -53,11 +53,20 @@ pub enum Mode {
     ReadWrite,
 }
 
+/// The `Roost-Read` of a request that has none, since most stock clients can set no header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Reads {
+    Quick,
+    Provisional,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(into = "Wire")]
 pub struct Claims {
     pub scope: Scope,
     pub mode: Mode,
+    pub reads: Option<Reads>,
     pub tenant: Option<Tenant>,
     pub subject: Option<Arc<str>>,
     pub issued: Option<UnixTime>,
@@ -95,6 +104,7 @@ impl Claims {
         Ok(Self {
             scope,
             mode: wire.access,
+            reads: wire.reads,
             tenant: wire.tenant,
             subject: wire.sub,
             issued: wire.iat,
@@ -143,6 +153,8 @@ struct Wire {
     metrics: bool,
     access: Mode,
     #[serde(skip_serializing_if = "Option::is_none")]
+    reads: Option<Reads>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     tenant: Option<Tenant>,
     #[serde(skip_serializing_if = "Option::is_none")]
     sub: Option<Arc<str>>,
@@ -168,6 +180,7 @@ impl From<Claims> for Wire {
             admin: claims.scope == Scope::Admin,
             metrics: claims.scope == Scope::Metrics,
             access: claims.mode,
+            reads: claims.reads,
             tenant: claims.tenant,
             sub: claims.subject,
             iat: claims.issued,
@@ -192,6 +205,7 @@ mod tests {
             json!({ "db": "a", "access": "rw" }),
             json!({ "db": "a", "access": "readonly", "exp": 9 }),
             json!({ "db": "a", "access": "rw", "exp": "9" }),
+            json!({ "db": "a", "access": "rw", "exp": 9, "reads": "stale" }),
             json!({ "db": "a", "access": "rw", "exp": 9, "aud": "billing" }),
             json!({ "db": "a", "prefix": "b", "access": "rw", "exp": 9 }),
             json!({ "db": "a", "admin": true, "access": "rw", "exp": 9 }),

@@ -3,7 +3,7 @@
 mod claims;
 mod keys;
 
-pub use claims::{Claims, Mode, Scope, UnixTime};
+pub use claims::{Claims, Mode, Reads, Scope, UnixTime};
 pub use keys::{BadKey, KeyId, PublicKeys, SigningKey};
 use roost_format::TokenId;
 

@@ -14,8 +14,7 @@ use super::{Check, Scratch};
 /// A store may take another path for a large object, as one does that keeps small ones in its metadata.
 /// These span what Roost writes: a seal, a quiet segment, a database's record, a busy segment, and more
 /// than a full segment or a layer's part, which have 4 MiB.
-pub(super) const SIZES: [ByteSize; 5] =
-    [ByteSize::b(16), ByteSize::kib(8), ByteSize::kib(200), ByteSize::mib(1), ByteSize::mib(6)];
+pub(super) const SIZES: [ByteSize; 5] = roost_host::verdict::SIZES;
 
 /// What was seen, if all is well.
 pub(super) type Outcome<T = String> = Result<T, Fault>;

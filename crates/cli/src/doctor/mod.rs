@@ -138,6 +138,8 @@ async fn examine(scratch: &Scratch, args: &Args, progress: &ProgressBar) -> Resu
         checks::check("races", races.await)
     });
     checks.extend(unsafe_default);
+    let one_zone = args.place.bucket.warning_of_its_zone();
+    checks.extend(one_zone.map(|it| Check::new("zones", Grade::Warning.because(it))));
     if !checks.iter().any(|check| check.name == "durability") {
         checks.push(Check::new("durability", Grade::Unknown.because(DURABILITY)));
     }

@@ -50,7 +50,7 @@ pub(super) async fn measure(scratch: &Scratch, samples: u32) -> Result<Timing> {
     let write = async |key: &str| {
         matches!(
             scratch.bucket.put(Runtime::Log, key, bytes.clone(), Condition::Absent).await,
-            Put::Won(_)
+            Put::Won(..)
         )
     };
     let read =

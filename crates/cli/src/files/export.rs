@@ -14,7 +14,7 @@ use serde_json::json;
 use super::erase::{erase_unused_bytes, purge};
 use super::history::When;
 use super::{TRANSFER, log_beside};
-use crate::bucket::Direct;
+use crate::bucket::{Direct, no_database, say_unsettled};
 use crate::client::{Client, Connection, Miss};
 use crate::error::{Error, Exit, Result};
 use crate::output::Output;
@@ -73,38 +73,43 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let temporary = temporary.map_err(&unwritable)?;
     let draft =
         Draft { file: temporary.as_file(), path: &file, progress: output.progress(TRANSFER) };
-    let txid = match direct.chosen() {
+    let (txid, is_settled) = match direct.chosen() {
         Some((place, pace)) => {
             let state = async |inspector: &Inspector| match allow_older {
                 true => inspector.state_however_old(&db).await,
                 false => inspector.state(&db).await,
             };
-            let read = async |inspector: &Inspector| match state(inspector)
-                .await?
-                .filter(StoredState::exists)
-            {
-                Some(mut state) => {
+            let read = async |inspector: &Inspector| match state(inspector).await? {
+                Some(mut state) if state.exists() => {
+                    let is_settled = state.is_settled();
                     if let Some(point) = when.point() {
                         state = inspector.state_at(state, point).await?;
                     }
-                    draft.export_from_bucket(inspector, state, temporary.path(), output).await
+                    let export =
+                        draft.export_from_bucket(inspector, state, temporary.path(), output);
+                    Ok((export.await?, is_settled))
                 }
-                None => {
+                absent => {
                     place.require_fleet(inspector).await?;
-                    Err(Failure::no_database(&db).into())
+                    Err(no_database(&db, absent))
                 }
             };
             place.inspect(pace, read).await?
         }
-        None => unless_interrupted(draft.fill_from_node(&connection.open()?, &db, when)).await?,
+        None => {
+            (unless_interrupted(draft.fill_from_node(&connection.open()?, &db, when)).await?, true)
+        }
     };
     let size_bytes = temporary.as_file().metadata().map_err(&unwritable)?.len();
     drop(draft);
     temporary.as_file().sync_all().map_err(&unwritable)?;
     temporary.persist(&file).map_err(|failure| unwritable(failure.error))?;
     File::open(directory).and_then(|directory| directory.sync_all()).map_err(&unwritable)?;
-    let json =
+    let mut json =
         json!({"name": db, "file": file.to_string_lossy(), "size_bytes": size_bytes, "txid": txid});
+    if !is_settled {
+        say_unsettled(&mut json, output);
+    }
     output.show(&json, || {
         format!(
             "Exported {db} at transaction {txid} to {} ({}).",

@@ -4,11 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use reqwest::Method;
 use roost_format::{DatabaseName, Point, Timestamp, TxId};
-use roost_node::{Failure, Inspector, StoredState};
+use roost_node::Inspector;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::bucket::Direct;
+use crate::bucket::{Direct, no_database, say_unsettled};
 use crate::client::Connection;
 use crate::error::Result;
 use crate::output::Output;
@@ -98,9 +98,15 @@ pub async fn history(History { db, connection, direct }: History, output: Output
         Some((place, pace)) => {
             let read = async |inspector: &Inspector| {
                 place.require_fleet(inspector).await?;
-                let state = inspector.state(&db).await?.filter(StoredState::exists);
-                let state = state.ok_or_else(|| Failure::no_database(&db))?;
-                Ok(inspector.history(&state).await?.to_json())
+                let state = match inspector.state(&db).await? {
+                    Some(state) if state.exists() => state,
+                    absent => return Err(no_database(&db, absent)),
+                };
+                let mut extent = inspector.history(&state).await?.to_json();
+                if !state.is_settled() {
+                    say_unsettled(&mut extent, output);
+                }
+                Ok(extent)
             };
             place.inspect(pace, read).await?
         }

@@ -48,11 +48,17 @@ pub struct Args {
     /// Do not ask before replacing a database. It asks only on a terminal
     #[arg(long, short)]
     yes: bool,
+    // Gains the import of a plain dump whose indexes go by keys. Off because a dump does not show
+    // whether they go by rowids instead. See journal/refusing-guesses.md.
+    /// Take a dump that renumbers rows although it has a search table, an R-tree or a vec0 table. Only if those do not refer to the rowids of a table with no INTEGER PRIMARY KEY
+    #[arg(long)]
+    allow_new_rowids: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Result<()> {
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let Args { db, file, yes, allow_new_rowids, connection } = args;
     let unreadable = Error::io(format!("cannot read {}", file.display()));
     let metadata = fs::metadata(&file).await.map_err(&unreadable)?;
     if !metadata.is_file() {
@@ -78,11 +84,26 @@ pub async fn run(Args { db, file, yes, connection }: Args, output: Output) -> Re
             file.display()
         )));
     }
+    if is_locked_against(&file, FlockType::ReadLock) {
+        return Err(Error::failed(format!(
+            "a program is writing to {}, so it may hold part of a transaction; make a whole copy with \
+             `VACUUM INTO`, and import that",
+            file.display()
+        )));
+    }
     let client = connection.open()?;
     if !yes {
         confirm_loss(&client, &db, "Replace", output).await?;
     }
-    let size_bytes = unless_interrupted(import(&client, &db, &file, output)).await?;
+    let size_bytes =
+        unless_interrupted(import(&client, &db, &file, allow_new_rowids, output)).await?;
+    if is_in_wal_mode(&file) {
+        output.note(format!(
+            "{} is in WAL mode, with no commit in a -wal file beside it. That is right if its program \
+             closed it. If it was copied alone from a running or crashed program, it lacks the latest commits.",
+            file.display()
+        ));
+    }
     let text = || format!("Imported {} ({}) as {db}.", file.display(), HumanBytes(size_bytes));
     output.show(&json!({"name": db, "size_bytes": size_bytes}), text)
 }
@@ -99,17 +120,29 @@ fn is_in_wal_mode(file: &Path) -> bool {
 fn is_open_under_another_name(file: &Path) -> bool {
     let Ok(mut log) = file.canonicalize().map(PathBuf::into_os_string) else { return false };
     log.push("-wal");
-    let lock = |file| fcntl_getlk(file, &FlockType::WriteLock.into()).ok().flatten();
-    !Path::new(&log).exists() && File::open(file).ok().and_then(lock).is_some()
+    !Path::new(&log).exists() && is_locked_against(file, FlockType::WriteLock)
+}
+
+/// Whether another process has a lock on any part of the file that would keep out one of this kind.
+fn is_locked_against(file: &Path, kind: FlockType) -> bool {
+    File::open(file).is_ok_and(|file| matches!(fcntl_getlk(file, &kind.into()), Ok(Some(_))))
 }
 
 /// Returns the size of the SQLite file that the node has accepted.
-async fn import(client: &Client, db: &DatabaseName, file: &Path, output: Output) -> Result<u64> {
+async fn import(
+    client: &Client,
+    db: &DatabaseName,
+    file: &Path,
+    allow_new_rowids: bool,
+    output: Output,
+) -> Result<u64> {
     let unreadable = Error::io(format!("cannot read {}", file.display()));
     let mut source = File::open(file).map_err(&unreadable)?;
     if is_dump(&source).map_err(&unreadable)? {
         let path = file.to_owned();
-        let loaded = in_scratch_file(output, move |scratch| dump::load(&path, scratch)).await;
+        let loaded =
+            in_scratch_file(output, move |scratch| dump::load(&path, scratch, allow_new_rowids))
+                .await;
         (source, ()) = loaded.map_err(|error| Error {
             message: format!(
                 "{} was refused, and nothing changed: {}",

@@ -8,13 +8,13 @@
 use std::borrow::Cow;
 use std::path::Path;
 
-use super::foreign_keys::{is_pragma, names_of, replaced_table, sets, turns_on};
+use super::foreign_keys::{is_pragma, replaced_table, sets, turns_on};
 use super::{controls, dump, guards};
 
 const PRAGMA: &str = "defer_foreign_keys";
-pub const DEFER: &str = "PRAGMA defer_foreign_keys = ON";
+const DEFER: &str = "PRAGMA defer_foreign_keys = ON";
 const FORGET_AND_END: &str = "PRAGMA defer_foreign_keys = OFF";
-pub const CHECK_AND_END: &str = "PRAGMA roost_end_deferral";
+const CHECK_AND_END: &str = "PRAGMA roost_end_deferral";
 
 pub struct Step<'a> {
     pub sql: Cow<'a, str>,
@@ -58,8 +58,8 @@ pub fn steps<'a>(statements: &[&'a str], is_dry_run: bool) -> rusqlite::Result<V
         }
         // The job lets the DROP of a rebuild ignore the table's children, which the script did not ask for.
         let rebuilt = replaced_table(&statements[index..]).filter(|_| has_said_on);
-        let names = rebuilt.map(|table| names_of(table, &statements[index..]));
-        let (before, after) = names.map(|names| guards::no_new_orphans(&names, index)).unzip();
+        let guard = |table| guards::no_new_orphans(table, &statements[index..], index);
+        let (before, after) = rebuilt.map(guard).unzip();
         steps.extend(before.iter().flatten().map(|sql| added(sql)));
         steps.push(Step { sql: sql.into(), is_in_script: true });
         // The script may yet make the new table's indexes, or mend its children.

@@ -11,7 +11,7 @@ use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::limits::Limit;
 use rusqlite::{Batch, Connection};
 
-use super::{split, text};
+use super::{controls, split, text};
 use crate::error::{Error, Result};
 
 /// Foreign keys start out off, as in `sqlite3`, since a dump may fill a child before its parent.
@@ -19,7 +19,7 @@ const SETTINGS: &str = "PRAGMA foreign_keys = OFF; PRAGMA locking_mode = EXCLUSI
     PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536";
 
 /// Runs the script in `dump` on the empty file `database`.
-pub fn load(dump: &Path, database: &Path) -> Result<()> {
+pub fn load(dump: &Path, database: &Path, allows_new_rowids: bool) -> Result<()> {
     let bytes = std::fs::read(dump).map_err(Error::io("it cannot be read"))?;
     let script = text::decode(&bytes).map_err(|error| {
         Error::failed(format!("it is neither a SQLite file nor SQL text: {}", error.message))
@@ -27,14 +27,23 @@ pub fn load(dump: &Path, database: &Path) -> Result<()> {
     drop(bytes);
     let sqlite = open(database).map_err(Error::failed)?;
     let statements = split::all(&script);
-    for sql in &statements {
-        run(&sqlite, sql).map_err(|why| {
-            let before = &script[..sql.as_ptr().addr() - script.as_ptr().addr()];
-            Error::failed(format!("line {}: {why}", before.matches('\n').count() + 1))
-        })?;
+    let at = |part: &str, why: String| {
+        let before = &script[..part.as_ptr().addr() - script.as_ptr().addr()];
+        Error::failed(format!("line {}: {why}", before.matches('\n').count() + 1))
+    };
+    // Several dumps may have been joined, so a sign that one has failed counts wherever it stands.
+    let rollback = statements.iter().copied().find(|sql| controls::is_rollback(sql));
+    if let Some(sign) = rollback.or_else(|| split::tokens(&script).find(|it| is_complaint(it))) {
+        let why = format!("it has `{sign}`, as a dump does whose database could not be read");
+        return Err(at(sign, why));
     }
-    check_is_whole(&sqlite, &statements).map_err(Error::failed)?;
-    rowids::check(&sqlite, &statements)?;
+    for sql in &statements {
+        run(&sqlite, sql).map_err(|why| at(sql, why))?;
+    }
+    check_is_whole(&sqlite).map_err(Error::failed)?;
+    if !allows_new_rowids {
+        rowids::check(&sqlite, &statements)?;
+    }
     sqlite.close().map_err(|(_, error)| Error::failed(error))
 }
 
@@ -65,13 +74,17 @@ fn run(sqlite: &Connection, sql: &str) -> std::result::Result<(), String> {
     }
 }
 
+/// Whether it is a comment by which `sqlite3` reports what it could not read. Such a dump can end in `COMMIT`.
+fn is_complaint(token: &str) -> bool {
+    let starts = ["/**** ERROR: ", "/****** ERROR: ", "/****** CORRUPTION ERROR "];
+    starts.iter().any(|start| token.starts_with(start))
+}
+
 /// An import replaces a database, so a dump that went wrong must not pass for a small one.
-fn check_is_whole(sqlite: &Connection, statements: &[&str]) -> std::result::Result<(), String> {
+fn check_is_whole(sqlite: &Connection) -> std::result::Result<(), String> {
     let has_schema = "SELECT EXISTS (SELECT 1 FROM main.sqlite_schema)";
     if !sqlite.is_autocommit() {
         Err("it ends inside a transaction, so it has probably been cut short".into())
-    } else if statements.last().is_some_and(|sql| split::first_word(sql) == "rollback") {
-        Err("it ends with ROLLBACK, as a dump does whose database could not be read".into())
     } else if !sqlite
         .query_row(has_schema, [], |row| row.get::<_, bool>(0))
         .map_err(|it| it.to_string())?

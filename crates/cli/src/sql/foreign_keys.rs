@@ -9,6 +9,8 @@ use crate::error::{Error, Exit, Result};
 pub const SELF_CONTAINED: &str = "PRAGMA roost_self_contained";
 /// Keeps a request from leaving an unused `OFF`. Its `ON` still ends one.
 const LEAVE_NO_OFF: &str = "PRAGMA roost_leave_no_off";
+/// Ends the unused `OFF`s that came by other connections, which an `ON` leaves.
+const FORGET_OFFS: &str = "PRAGMA roost_forget_offs";
 const ON: &str = "PRAGMA foreign_keys = ON";
 const OFF: &str = "PRAGMA foreign_keys = OFF";
 
@@ -41,8 +43,14 @@ pub fn confine_off(statements: &[&str]) -> Option<&'static str> {
     if is_off(&statements[last]) {
         statements[last..].iter().any(writes).then_some(SELF_CONTAINED)
     } else {
-        statements.iter().any(is_off).then_some(LEAVE_NO_OFF)
+        forget_offs(statements).or(statements.iter().any(is_off).then_some(LEAVE_NO_OFF))
     }
+}
+
+/// The pragma to send first if a script is nothing but `ON`. That is an operator's way to allow cascades again.
+pub fn forget_offs(statements: &[&str]) -> Option<&'static str> {
+    let is_on = |sql: &&str| is_pragma(sql) && turns_on(sql, "foreign_keys") == Ok(true);
+    (!statements.is_empty() && statements.iter().all(is_on)).then_some(FORGET_OFFS)
 }
 
 /// Returns the pragma to send before the job's `BEGIN`, if one holds for all of the script that foreign
@@ -96,23 +104,20 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
 /// The table that the first statement drops, if the second gives its name to another.
 pub fn replaced_table(statements: &[&str]) -> Option<String> {
     let [first, second, ..] = statements else { return None };
-    let dropped = drops_table(first).then(|| plain_words(first))?.pop()?;
+    let dropped = dropped_table(first)?;
     let ending = ["rename".into(), "to".into(), dropped.clone()];
     plain_words(second).ends_with(&ending).then_some(dropped)
 }
 
-/// Every name that `table` has while these statements run. Its children follow it through a rename.
-pub fn names_of(table: String, statements: &[&str]) -> Vec<String> {
-    let mut names = vec![table];
-    for sql in statements.iter().filter(|sql| split::first_word(sql) == "alter") {
-        if let [.., from, rename, to, new] = &plain_words(sql)[..]
-            && [rename, to] == ["rename", "to"]
-            && names.contains(from)
-        {
-            names.push(new.clone());
-        }
-    }
-    names
+pub fn dropped_table(sql: &str) -> Option<String> {
+    drops_table(sql).then(|| plain_words(sql))?.pop()
+}
+
+/// Its old name and its new one, in lower case.
+pub fn renamed_table(sql: &str) -> Option<(String, String)> {
+    let words = (split::first_word(sql) == "alter").then(|| plain_words(sql))?;
+    let [.., from, rename, to, new] = &words[..] else { return None };
+    ([rename, to] == ["rename", "to"]).then(|| (from.clone(), new.clone()))
 }
 
 fn plain_words(sql: &str) -> Vec<String> {

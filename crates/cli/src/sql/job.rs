@@ -3,16 +3,8 @@
 //! A script that writes runs in one transaction with a *mark*: a row with the job's name in the table
 //! `_roost_jobs`. A second run fails on that row, and changes nothing. So the mark outlasts any
 //! idempotency key, and a restore or a fork takes it along with what the script did.
-//!
-//! A job that is named for its words may be meant to run again, as a nightly `DELETE` is. To skip the marked
-//! databases is then right only if an earlier run has not finished. So the first databases that such a job
-//! begins also get a *flag*, in the same transaction, and the run that finishes it takes the flags away.
-//!
-//! Databases are begun in the listing's order, so while a job is unfinished, the first listed database that has
-//! its mark has its flag too. Only that flag counts. A run with `--after` sets none, since the run that finishes
-//! the job looks for flags only at the start of the listing.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use roost_format::DatabaseName;
 use serde_json::Value;
@@ -42,19 +34,13 @@ pub struct Job<'a> {
     may_write: bool,
     /// SQLite has said so on some database, or the script [may hide a write](may_hide_a_write).
     writes: Cell<bool>,
-    /// It is named for its words, and no database is known to have its mark yet.
-    sets_flags: Cell<bool>,
-    /// The databases that this run has flagged, or found flagged.
-    pub flagged: RefCell<Vec<DatabaseName>>,
 }
 
 pub enum Done {
     Read(Vec<Rows>),
     Wrote(Vec<Rows>),
-    /// It has the job's mark, and perhaps the flag of a run that has not finished.
-    Before {
-        is_flagged: bool,
-    },
+    /// It has the job's mark.
+    Before,
     /// It has been deleted since it was listed.
     Gone,
 }
@@ -79,7 +65,6 @@ impl<'a> Job<'a> {
         let may_write = !statements.iter().any(|sql| controls::begins_read_only(sql));
         let is_kept = |sql: &&str| !controls::is_boundary(sql);
         let as_written = Vec::from_iter(statements.iter().copied().filter(is_kept));
-        let sets_flags = Cell::new(name.is_none());
         let name = name.unwrap_or_else(|| name_for(&as_written, args));
         let mut prelude = Vec::from_iter(foreign_keys::hoist(&mut statements)?.map(String::from));
         let mut steps = deferral::steps(&statements, is_dry_run).map_err(Error::failed)?;
@@ -88,12 +73,8 @@ impl<'a> Job<'a> {
         // A script of nothing else is meant for the databases' other streams.
         if is_dry_run || !statements.iter().all(|sql| foreign_keys::is_pragma(sql)) {
             prelude.insert(0, foreign_keys::SELF_CONTAINED.into());
-            if steps.iter().any(|step| !step.is_in_script || foreign_keys::is_pragma(&step.sql)) {
-                prelude.splice(..0, guards::owner_knows_pragmas());
-            } else if statements.iter().any(|sql| foreign_keys::drops_table(sql)) {
-                prelude.insert(0, guards::owner_spares_children());
-            }
         }
+        prelude.extend(foreign_keys::forget_offs(&statements).map(String::from));
         let problem = match &statements[..] {
             [] => Some("there is nothing in that but BEGIN and COMMIT"),
             [_, _, ..] if statements.iter().any(is_vacuum) => {
@@ -105,21 +86,7 @@ impl<'a> Job<'a> {
             return Err(Error::new(Exit::Usage, problem));
         }
         let writes = Cell::new(may_write && may_hide_a_write(&statements));
-        let flagged = RefCell::default();
-        Ok(Self { name, steps, prelude, args, is_dry_run, may_write, writes, sets_flags, flagged })
-    }
-
-    /// Whether it is named for its words, or `--job` may have given it the name of a job that was.
-    pub fn may_have_flags(&self) -> bool {
-        let name = self.name.as_str();
-        self.leaves_marks()
-            && name.len() == NAME_DIGITS
-            && name.bytes().all(|byte| byte.is_ascii_hexdigit())
-    }
-
-    /// For a run that begins in the middle of the listing.
-    pub fn set_no_flags(&self) {
-        self.sets_flags.set(false);
+        Ok(Self { name, steps, prelude, args, is_dry_run, may_write, writes })
     }
 
     fn prelude(&self) -> impl Iterator<Item = &str> {
@@ -127,7 +94,7 @@ impl<'a> Job<'a> {
     }
 
     /// False for a lone `VACUUM`.
-    fn leaves_marks(&self) -> bool {
+    pub fn leaves_marks(&self) -> bool {
         !self.steps.iter().all(|step| is_vacuum(&&*step.sql))
     }
 
@@ -135,8 +102,6 @@ impl<'a> Job<'a> {
         if !self.leaves_marks() {
             return self.vacuum(client, database).await;
         }
-        // This is settled before the first request, during which a later database may get its mark.
-        let sets_flag = self.sets_flags.get();
         if !self.writes.get() {
             match self
                 .within(Stream::new(client, database), &[BEGIN_READ_ONLY], &["COMMIT"])
@@ -152,15 +117,17 @@ impl<'a> Job<'a> {
                 }
                 // A migration may not even compile against the schema that it has made.
                 Ran { error: Some(error), .. } => {
-                    let before = self.look_for_mark(client, database).await?.ok_or(error)?;
+                    if !self.has_mark(client, database).await? {
+                        return Err(error);
+                    }
                     self.writes.set(true);
-                    return Ok(before);
+                    return Ok(Done::Before);
                 }
                 ran => return self.own_results(ran, 1).map(Done::Read),
             }
         }
-        match self.write(Stream::new(client, database), database, sets_flag).await? {
-            Done::Gone => self.write_if_it_exists(client, database, sets_flag).await,
+        match self.write(Stream::new(client, database)).await? {
+            Done::Gone => self.write_if_it_exists(client, database).await,
             done => Ok(done),
         }
     }
@@ -169,21 +136,16 @@ impl<'a> Job<'a> {
     ///
     /// The transaction is open before the question is asked. So a deletion either comes in time for the
     /// answer, or ends the transaction, and the write cannot bring the database back.
-    async fn write_if_it_exists(
-        &self,
-        client: &Client,
-        database: &DatabaseName,
-        sets_flag: bool,
-    ) -> Result<Done> {
+    async fn write_if_it_exists(&self, client: &Client, database: &DatabaseName) -> Result<Done> {
         let mut stream = Stream::new(client, database);
         let opening = Vec::from_iter(self.prelude().chain([BEGIN_WRITING]));
-        stream.run(&opening, &[]).await?.error.map(guards::explain).map_or(Ok(()), Err)?;
+        stream.run(&opening, &[]).await?.error.map_or(Ok(()), Err)?;
         let found = exists(client, database).await;
         if !matches!(found, Ok(true)) {
             stream.close().await;
             return found.map(|_| Done::Gone);
         }
-        match self.write(stream, database, sets_flag).await {
+        match self.write(stream).await {
             Err(error) if error.code == "TRANSACTION_LOST" && !exists(client, database).await? => {
                 Ok(Done::Gone)
             }
@@ -209,48 +171,15 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// `None` if the database lacks the job's mark.
-    pub async fn look_for_mark(
-        &self,
-        client: &Client,
-        database: &DatabaseName,
-    ) -> Result<Option<Done>> {
-        let queries = [select(self.name.as_str()), select(&self.flag())];
-        let queries = queries.each_ref().map(String::as_str);
-        let ran = Stream::new(client, database).run_and_close(&queries, &[]).await?;
-        Ok(has_rows(&ran, 0).then(|| self.done_before(database, has_rows(&ran, 1))))
-    }
-
-    fn done_before(&self, database: &DatabaseName, is_flagged: bool) -> Done {
-        self.note_mark(database, is_flagged);
-        Done::Before { is_flagged }
-    }
-
-    fn note_mark(&self, database: &DatabaseName, is_flagged: bool) {
-        self.sets_flags.set(false);
-        self.flagged.borrow_mut().extend(is_flagged.then(|| database.clone()));
-    }
-
-    /// The name in the flag's row. No job's name has a space.
-    fn flag(&self) -> String {
-        format!("{} unfinished", self.name)
-    }
-
-    pub async fn remove_flag(&self, client: &Client, database: &DatabaseName) -> Result<()> {
-        let sql = format!("DELETE FROM {MARKS} WHERE name = '{}'", self.flag());
-        let ran = Stream::new(client, database).run_and_close(&[&sql], &[]).await?;
-        // The database may have been deleted or replaced, and the flag with it.
-        ran.error.filter(|error| !error.message.contains("no such table")).map_or(Ok(()), Err)
+    async fn has_mark(&self, client: &Client, database: &DatabaseName) -> Result<bool> {
+        let query = format!("SELECT 1 FROM {MARKS} WHERE name = '{}'", self.name);
+        let ran = Stream::new(client, database).run_and_close(&[&query], &[]).await?;
+        Ok(ran.results.first().is_some_and(|found| !found.rows.is_empty()))
     }
 
     /// A write would create a database that has been deleted. So one with nothing in its schema is
     /// taken to be gone, unless `stream` has a transaction open in which it was found to exist.
-    async fn write(
-        &self,
-        stream: Stream<'_>,
-        database: &DatabaseName,
-        sets_flag: bool,
-    ) -> Result<Done> {
+    async fn write(&self, stream: Stream<'_>) -> Result<Done> {
         let may_be_empty = stream.is_in_transaction();
         let create = format!(
             "CREATE TABLE IF NOT EXISTS {MARKS} (name TEXT PRIMARY KEY, at TEXT NOT NULL) WITHOUT ROWID"
@@ -265,18 +194,13 @@ impl<'a> Job<'a> {
         };
         // The mark is tried first, and made last. It can then take a page that the script has freed,
         // which a tenant at its quota depends on.
-        let (trial, mut mark) = (mark(may_be_empty), mark(true));
-        let find_flag = select(&self.flag());
-        if sets_flag {
-            mark = format!("{mark}, ('{}', datetime())", self.flag());
-        }
+        let (trial, mark) = (mark(may_be_empty), mark(true));
         // Or the script's `changes()` would begin by counting the trial's row.
         let change_nothing = format!("DELETE FROM {MARKS} WHERE 0");
         let all = [
             BEGIN_WRITING,
             "SAVEPOINT _trial",
             &create,
-            &find_flag,
             &trial,
             &change_nothing,
             "ROLLBACK TO _trial",
@@ -291,15 +215,9 @@ impl<'a> Job<'a> {
                 && ran.error.as_ref().is_some_and(is_it)
         };
         match () {
-            () if mark_failed_on("name") => {
-                Ok(self.done_before(database, has_rows(&ran, ran.results.len() - 1)))
-            }
+            () if mark_failed_on("name") => Ok(Done::Before),
             () if mark_failed_on("at") => Ok(Done::Gone),
-            () => {
-                let results = self.own_results(ran, opening.len())?;
-                self.note_mark(database, sets_flag);
-                Ok(Done::Wrote(results))
-            }
+            () => self.own_results(ran, opening.len()).map(Done::Wrote),
         }
     }
 
@@ -325,14 +243,6 @@ impl<'a> Job<'a> {
         let results = results.into_iter().skip(opening).zip(&self.steps);
         Ok(results.filter(|(_, step)| step.is_in_script).map(|(rows, _)| rows).collect())
     }
-}
-
-fn select(name: &str) -> String {
-    format!("SELECT 1 FROM {MARKS} WHERE name = '{name}'")
-}
-
-fn has_rows(ran: &Ran, step: usize) -> bool {
-    ran.results.get(step).is_some_and(|found| !found.rows.is_empty())
 }
 
 fn is_vacuum(sql: &&str) -> bool {

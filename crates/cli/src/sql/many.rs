@@ -4,8 +4,7 @@ use std::cell::RefCell;
 use std::future::ready;
 use std::pin::pin;
 
-use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use roost_format::DatabaseName;
 use roost_node::ListingQuery;
 use serde::Serialize;
@@ -30,7 +29,7 @@ pub struct Args {
     /// Run on every database whose name starts with this, in place of DB. '' means all
     #[arg(long, short, value_parser = list::prefix)]
     pub prefix: Option<String>,
-    /// A job that writes applies once to each database. By default it is named for its SQL, and fails if it has finished before
+    /// A job that writes applies once to each database. By default it is named for its SQL, and exits 1 if any database had it already
     #[arg(long, value_name = "NAME", requires = "prefix")]
     job: Option<DatabaseName>,
     /// Run it, show what it does, and roll it back
@@ -60,9 +59,6 @@ struct Totals {
     changed_rows: u64,
     /// Every database up to this one has succeeded.
     complete_to: Option<DatabaseName>,
-    /// The first database that had the mark also had the flag of a run that has not finished.
-    #[serde(skip)]
-    is_resumed: bool,
 }
 
 impl Totals {
@@ -78,21 +74,14 @@ pub async fn run(
     output: Output,
 ) -> Result<()> {
     let job = Job::new(args.job.clone(), statements, values, args.dry_run)?;
-    if args.after.is_some() {
-        job.set_no_flags();
-    }
     let mut totals = Totals { complete_to: args.after.clone(), ..Totals::default() };
-    let work = async {
-        run_on_each(client, &job, args, output, &mut totals).await?;
-        if totals.setbacks.total() == 0 && !args.dry_run {
-            remove_flags(client, &job, args, output, &totals).await?;
-        }
-        Ok(())
-    };
-    let ended = unless_interrupted(work).await;
+    let ended = unless_interrupted(run_on_each(client, &job, args, output, &mut totals)).await;
     let report = json!({"job": job.name, "dry_run": args.dry_run, "totals": totals});
+    let name = (totals.read == 0 && job.leaves_marks() && !args.dry_run)
+        .then(|| format!(", with --job {},", job.name));
     let after = totals.complete_to.as_ref().map(|name| format!(" (--after {name} saves time)"));
-    let advice = format!("Run it again to do the rest{}", after.unwrap_or_default());
+    let (name, after) = (name.unwrap_or_default(), after.unwrap_or_default());
+    let advice = format!("Run it again{name} to do the rest{after}");
     let is_untouched = totals.succeeded() + totals.setbacks.unknown == 0;
     match totals.setbacks.conclude(ended) {
         Err(error) if error.exit == Exit::ClosedPipe || is_untouched => Err(error),
@@ -102,54 +91,20 @@ pub async fn run(
                 let error = error.part_way("it stopped part way");
                 Error { message: format!("{}. {advice}", error.message), ..error }
             })?;
-            let may_skip = args.job.is_some() || args.after.is_some() || totals.is_resumed;
-            if totals.done_before == 0 || may_skip { Ok(()) } else { Err(has_finished(&job)) }
+            let may_skip = args.job.is_some() || args.after.is_some();
+            if totals.done_before == 0 || may_skip { Ok(()) } else { Err(ran_before(&job)) }
         }
     }
 }
 
-/// Only the user knows whether the script should apply once more, and a wrong guess could destroy rows.
-fn has_finished(Job { name, .. }: &Job) -> Error {
+/// Only the user knows whether this run resumes an earlier one or should apply the script once more, as a
+/// nightly `DELETE` should. To apply it again could destroy rows, and to skip it in silence would keep them.
+fn ran_before(Job { name, .. }: &Job) -> Error {
     Error::failed(format!(
-        "an earlier run of this script has finished, and it was not applied again. To apply it \
-         again, as a nightly job must, give each run a new name with --job. To reach only the \
-         databases that lack it, pass --job {name}"
+        "this script has run before, and was not applied again where it had. If this run was to \
+        finish that one, nothing is left to do, and with --job {name} it exits 0. To apply the \
+        script once more, as a nightly job must, give each run a new name with --job"
     ))
-}
-
-/// Ends a job that is named for its words, so that no later run is taken for its resumption.
-async fn remove_flags(
-    client: &Client,
-    job: &Job<'_>,
-    args: &Args,
-    output: Output,
-    totals: &Totals,
-) -> Result<()> {
-    if let Some(after) = args.after.as_ref().filter(|_| totals.read == 0 && job.may_have_flags()) {
-        // The flags are in the first databases that have the mark, which this run has passed over.
-        let mut names = pin!(names(client, args, None, output).take(MOST_AT_ONCE.into()));
-        while let Some(name) = names.try_next().await? {
-            // Runs that failed on some of them may have left gaps between the flags.
-            job.look_for_mark(client, &name).await?;
-            // Some fleets list by hash, so only equality says that the listing has come to `after`.
-            if name == *after {
-                break;
-            }
-        }
-    }
-    let flagged = job.flagged.take();
-    try_join_all(flagged.iter().map(|name| job.remove_flag(client, name))).await.map(drop)
-}
-
-fn names(
-    client: &Client,
-    args: &Args,
-    after: Option<DatabaseName>,
-    output: Output,
-) -> impl Stream<Item = Result<DatabaseName>> {
-    let prefix = args.prefix.clone().unwrap_or_default();
-    let query = ListingQuery { prefix, after, limit: usize::MAX, ..ListingQuery::default() };
-    list::names(query, async move |query| list::page(client, query).await, output)
 }
 
 async fn run_on_each(
@@ -166,7 +121,9 @@ async fn run_on_each(
         let name = listed?;
         Ok::<_, Error>((job.run(client, &name).await, name))
     };
-    let names = names(client, args, args.after.clone(), output);
+    let (prefix, after) = (args.prefix.clone().unwrap_or_default(), args.after.clone());
+    let query = ListingQuery { prefix, after, limit: usize::MAX, ..ListingQuery::default() };
+    let names = list::names(query, async move |query| list::page(client, query).await, output);
     let names = names.take_while(|_| ready(stop.borrow().is_none()));
     // In the listing's order, so that one name says how far it has come.
     let mut ran = pin!(names.map(&run).buffered(args.parallel.into()));
@@ -174,24 +131,23 @@ async fn run_on_each(
     let mut printer = Labelled::new(output, args.csv);
     while let Some((done, name)) = ran.try_next().await? {
         progress.inc(1);
-        let done = match done {
-            Ok(Done::Before { is_flagged: true }) if would_strand_flag(totals, args) => {
-                job.remove_flag(client, &name).await.and(done)
-            }
-            done => done,
-        };
         let results = match done {
             Ok(Done::Read(results)) => {
                 totals.read += 1;
                 results
             }
             Ok(Done::Wrote(results)) => {
+                if totals.written == 0 && args.job.is_none() && job.leaves_marks() && !args.dry_run
+                {
+                    let note =
+                        format!("If this is interrupted, resume it with --job {}.", job.name);
+                    progress.suspend(|| output.note(note));
+                }
                 totals.written += 1;
                 totals.changed_rows += results.iter().map(|rows| rows.changes).sum::<u64>();
                 results
             }
-            Ok(Done::Before { is_flagged }) => {
-                totals.is_resumed |= is_flagged && totals.done_before == 0;
+            Ok(Done::Before) => {
                 totals.done_before += 1;
                 Vec::new()
             }
@@ -217,13 +173,6 @@ async fn run_on_each(
         }
     }
     stop.take().map_or(Ok(()), Err)
-}
-
-/// Whether a flag in the next database must go now. It would not count, since an earlier database has the mark.
-/// And the `--after` that this run advises could pass over it, far from where [`remove_flags`] looks.
-fn would_strand_flag(totals: &Totals, args: &Args) -> bool {
-    let passed = if args.after.is_some() { 1 } else { MOST_AT_ONCE.into() };
-    totals.succeeded() >= passed && totals.setbacks.total() == 0 && !args.dry_run
 }
 
 fn summary(totals: &Totals, job: &Job, args: &Args) -> String {

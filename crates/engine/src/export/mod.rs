@@ -16,4 +16,4 @@ mod inspection;
 mod purge;
 
 pub use eraser::Eraser;
-pub use purge::{PURGE_SETTINGS, PurgeBy, PurgeError, needs_purge};
+pub use purge::{PURGE_SETTINGS, PurgeBy, PurgeError, may_have_timers, needs_purge};

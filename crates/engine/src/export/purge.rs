@@ -8,12 +8,14 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::{Evidence, Page};
-use roost_protocol::scheduler::memory::{Holder, OverShare};
+use roost_memory::{Holder, OverShare};
 
 use super::btree::{BtreePage, usable_bytes, varint};
+use crate::engine::Engine;
 use crate::import::{Header, ImportError, rows};
+use crate::outside::{Offload, Spool};
+use crate::sql;
 use crate::vfs::{Connection, SqliteError, spools};
-use crate::{Engine, Offload, Spool, sql};
 
 const SCHEMA_PAGES_AT_ONCE: usize = 8;
 
@@ -108,11 +110,34 @@ pub async fn needs_purge<E, F: Future<Output = Result<Page, E>>>(
     page_count: u32,
     read: impl Fn(u32) -> F,
 ) -> Result<bool, E> {
+    schema_has(is_derived, first_page, page_count, read).await
+}
+
+/// The same for a table whose name begins as that of timers does.
+pub async fn may_have_timers<E, F: Future<Output = Result<Page, E>>>(
+    first_page: &Page,
+    page_count: u32,
+    read: impl Fn(u32) -> F,
+) -> Result<bool, E> {
+    let is_it = |record: &[u8]| {
+        let values = record.get(usize::try_from(varint(record, &mut 0)?).ok()?..)?;
+        Some(name_of_table(values)?.starts_with(roost_format::TIMERS_TABLE.as_bytes()))
+    };
+    schema_has(is_it, first_page, page_count, read).await
+}
+
+/// `judge` is given the start of each row of `sqlite_schema`.
+async fn schema_has<E, F: Future<Output = Result<Page, E>>>(
+    judge: fn(&[u8]) -> Option<bool>,
+    first_page: &Page,
+    page_count: u32,
+    read: impl Fn(u32) -> F,
+) -> Result<bool, E> {
     let usable_bytes = usable_bytes(first_page);
     let examine = |number, page: &Page, children: &mut Vec<u32>| {
         BtreePage::parse(number, page, usable_bytes).is_some_and(|page| {
             children.extend(page.children());
-            page.cells().flatten().any(|cell| is_derived(cell.local) == Some(true))
+            page.cells().flatten().any(|cell| judge(cell.local) == Some(true))
         })
     };
     let (mut unread, mut seen) = (Vec::new(), BTreeSet::new());
@@ -129,16 +154,20 @@ pub async fn needs_purge<E, F: Future<Output = Result<Page, E>>>(
     Ok(is_found)
 }
 
+/// Its first letters, in lower case, if these `values` of a row of `sqlite_schema` are a table's.
+fn name_of_table(values: &[u8]) -> Option<Vec<u8>> {
+    // Without its zeros, ASCII reads the same in UTF-16.
+    let mut letters = values.iter().filter(|&&byte| byte != 0).map(u8::to_ascii_lowercase);
+    letters.by_ref().take(5).eq(*b"table").then(|| letters.take("sqlite_stat4".len()).collect())
+}
+
 /// Judges the start of a row of `sqlite_schema`, whose first columns are a type, two names and a root page.
 fn is_derived(record: &[u8]) -> Option<bool> {
     let mut at = 0;
     let mut next = || usize::try_from(u32::try_from(varint(record, &mut at)?).ok()?).ok();
     let (header_bytes, texts, root) = (next()?, [next()?, next()?, next()?], next()?);
     let values = record.get(header_bytes..)?;
-    // Without its zeros, ASCII reads the same in UTF-16.
-    let letters = values.iter().filter(|&&byte| byte != 0).map(u8::to_ascii_lowercase);
-    let start = Vec::from_iter(letters.take("tablesqlite_stat4".len()));
-    let name = start.strip_prefix(b"table")?;
+    let name = name_of_table(values)?;
     let root_at = texts.iter().map(|serial_type| serial_type.saturating_sub(12) / 2).sum::<usize>();
     let is_virtual = match root {
         8 => true,

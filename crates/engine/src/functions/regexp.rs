@@ -12,7 +12,8 @@ use roost_hrana::ValueRef;
 
 use super::survey::Survey;
 use super::{Fault, Function, Output, function, hold};
-use crate::vfs::{self, Call};
+use crate::fiber;
+use crate::vfs::Call;
 
 pub static FUNCTION: Function = function(c"regexp", 2, regexp);
 
@@ -30,7 +31,7 @@ const BYTES_PER_SPENDING: usize = 4096;
 
 /// The patterns that a request has compiled.
 #[derive(Default)]
-pub struct Patterns(Vec<Pattern>);
+struct Patterns(Vec<Pattern>);
 
 struct Pattern {
     text: Box<[u8]>,
@@ -44,7 +45,7 @@ fn regexp(call: &Call<'_>) -> Result<Output, Fault> {
     else {
         return Ok(Output::Null);
     };
-    vfs::with_patterns(|Patterns(kept)| {
+    fiber::with_kept(|Patterns(kept)| {
         let place = match kept.iter().position(|it| *it.text == *pattern) {
             Some(place) => place,
             None => {
@@ -147,8 +148,8 @@ impl Pattern {
 
 /// Comes before work that cannot be paused.
 fn leave_shared_thread() -> Result<(), Fault> {
-    vfs::offload();
-    if vfs::is_cancelled() { Err(Fault::Stopped) } else { Ok(()) }
+    fiber::offload();
+    if fiber::is_cancelled() { Err(Fault::Stopped) } else { Ok(()) }
 }
 
 const TOO_COMPLEX: &str = "the pattern is too complex";

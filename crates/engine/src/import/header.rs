@@ -1,7 +1,7 @@
 //! The first hundred bytes of a SQLite file.
 
 use super::ImportError;
-use crate::Spool;
+use crate::outside::Spool;
 
 const HEADER_BYTES: usize = 100;
 const MAGIC: &[u8] = b"SQLite format 3\0";

@@ -16,12 +16,16 @@ mod scratch;
 
 use roost_format::{Evidence, PAGE_BYTES};
 use roost_hrana::ValueRef;
-use roost_protocol::scheduler::memory::{Holder, OverShare};
+use roost_memory::{Holder, OverShare};
 
 pub(crate) use self::header::Header;
+use crate::engine::Engine;
+use crate::error::ExecuteError;
+use crate::fiber;
+use crate::limits::Limits;
+use crate::outside::{Offload, Spool};
 use crate::sql::{self, Settings};
-use crate::vfs::{self, Connection, SqliteError, Statement, codes, spools};
-use crate::{Engine, ExecuteError, Limits, Offload, Spool};
+use crate::vfs::{Connection, SqliteError, Statement, codes, spools};
 
 /// As SQLite counts it. With the rounding of each page's block, it costs the importer under 8 MiB.
 const CACHE_KIB: usize = 6 << 10;
@@ -69,7 +73,7 @@ impl Engine {
         let work = move |engine: &Engine, usual: &Limits, [file, spare]: &mut [S; 2]| {
             let mut check = |by| examine(engine, (&mut *file, &mut *spare), &header, usual, by);
             match check(CheckBy::Table) {
-                Err(error) if error == ImportError::too_greedy() && vfs::refusal().is_none() => {
+                Err(error) if error == ImportError::too_greedy() && fiber::refusal().is_none() => {
                     check(CheckBy::Index)
                 }
                 examined => examined,
@@ -112,9 +116,13 @@ fn examine(
         }
         // No sound file has more rows than bytes, nor more indexes than pages.
         file.allow_time_for_each_of(header.database_bytes() * u64::from(header.page_count));
-        schema::replay(file, &sql::connect(empty, &Settings::default(), false, None)?, usual)?;
+        schema::replay(
+            file,
+            &crate::state::connect(empty, &Settings::default(), false, None)?,
+            usual,
+        )?;
         #[cfg(feature = "deliberate-crashes")]
-        vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
+        crate::vfs::deliberate::crash_if_table_exists(file, c"roost_crash_on_import");
         libsql::adopt_vector_indexes(file)?;
         if by == CheckBy::Index {
             sql::run_own(file, "PRAGMA check_by_index = ON")?;

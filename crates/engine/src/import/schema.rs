@@ -15,8 +15,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use roost_hrana::ValueRef;
 
 use super::{ImportError, rows, texts};
-use crate::Limits;
-use crate::sql::{self, Kind};
+use crate::context::Kind;
+use crate::limits::Limits;
+use crate::sql;
 use crate::vfs::{Connection, SqliteError};
 
 /// A row that a DROP or an ALTER could miss. SQLite has held the names and types against the statements,

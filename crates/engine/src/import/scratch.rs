@@ -4,15 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{Epoch, Evidence, Page, PageNo, TxId};
-use roost_protocol::scheduler::memory::Holder;
-use roost_protocol::scheduler::tuning::memory::SQL_PIECE_BYTES;
+use roost_memory::Holder;
+use roost_memory::tuning::SQL_PIECE_BYTES;
 
 use super::ImportError;
-use crate::database::Shared;
+use crate::context::Context;
+use crate::database::Database;
+use crate::engine::Engine;
+use crate::fiber;
+use crate::limits::Limits;
+use crate::outside::{Offload, PageReader, PageSource, Spool};
 use crate::pages::View;
-use crate::sql::Context;
-use crate::vfs::{self, Connection, spools};
-use crate::{Database, Engine, Limits, Offload, PageReader, PageSource, Spool};
+use crate::state::Shared;
+use crate::vfs::{Connection, spools};
 
 /// A statement may walk the whole file, and has the usual time for each so many bytes.
 const BYTES_PER_STATEMENT_TIME: u64 = 16 << 20;
@@ -49,13 +53,13 @@ impl Engine {
         let common = engine.0.clone();
         let allowance = self.0.allowances.of_nobody(&self.0.limits);
         let work = move || {
-            let _noted = vfs::note(evidence);
-            vfs::offload();
+            let _noted = fiber::note(evidence);
+            fiber::offload();
             let outcome = work(&engine, &usual, &mut files);
-            (vfs::refusal().map_or(outcome, |refusal| Err(refusal.into())), files)
+            (fiber::refusal().map_or(outcome, |refusal| Err(refusal.into())), files)
         };
         let memory = holder.charge_or_wait(SQL_PIECE_BYTES, |time| common.env.sleep(time)).await?;
-        let (outcome, files) = vfs::run(&common, || allowance.clone(), offload, memory, work)
+        let (outcome, files) = fiber::run(&common, || allowance.clone(), offload, memory, work)
             .await
             .or(Err(ImportError::Unavailable))?;
         // SQLite reports some failures to read as damage.

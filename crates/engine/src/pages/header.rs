@@ -1,4 +1,4 @@
-//! The two counts that SQLite keeps in a database's header.
+//! What SQLite keeps in a database's header.
 
 use std::ops::{AddAssign, Sub};
 
@@ -38,6 +38,16 @@ impl Sub for ChangeCounter {
     fn sub(self, other: Self) -> Self {
         Self(self.0.wrapping_sub(other.0))
     }
+}
+
+/// The size of the database, which each commit sets.
+pub fn page_count(header: &[u8]) -> u32 {
+    u32::from_be_bytes(field(header, 28))
+}
+
+/// Whether `auto_vacuum` is `FULL` or `INCREMENTAL`.
+pub fn has_auto_vacuum(header: &[u8]) -> bool {
+    field(header, 52) != [0; 4]
 }
 
 fn field(header: &[u8], offset: usize) -> [u8; 4] {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use roost_format::{Changes, ChangesBuilder, Lines, Page, PageNo, TxId};
+use roost_protocol::leases::LeaseTable;
 
 use super::header::SchemaCookie;
 use super::map::{Changed, PageMap};
 use super::overlay::Overlay;
 use super::undo::Overwritten;
-use crate::PageSource;
+use crate::outside::PageSource;
 
 /// The database at one transaction. A clone is a snapshot, and is cheap.
 #[derive(Clone)]
@@ -23,6 +24,7 @@ pub struct Version {
     /// By all the epoch's transactions up to this one.
     pages_written: u64,
     pub base: Arc<dyn PageSource>,
+    pub leases: LeaseTable,
 }
 
 /// Turns the version that a commit made back into the one before it.
@@ -32,19 +34,30 @@ pub struct Undo {
     page_count: u32,
     schema_cookie: Option<SchemaCookie>,
     pages_written: u64,
+    leases: LeaseTable,
     pages: Vec<(PageNo, Overwritten)>,
 }
 
 impl Undo {
     /// The base of `after` must not hold the commit.
     pub fn apply(self, after: &Version) -> Version {
-        let Self { txid, content_txid, page_count, schema_cookie, pages_written, pages } = self;
+        let Self { txid, content_txid, page_count, schema_cookie, pages_written, leases, pages } =
+            self;
         assert_eq!(txid.next(), after.txid, "commits are undone in order");
         let (mut changed, base) = (after.changed.clone(), after.base.clone());
         for (number, overwritten) in pages {
             changed.edit(number, |slot| overwritten.restore(slot));
         }
-        Version { txid, content_txid, page_count, schema_cookie, changed, pages_written, base }
+        Version {
+            txid,
+            content_txid,
+            page_count,
+            schema_cookie,
+            changed,
+            pages_written,
+            base,
+            leases,
+        }
     }
 }
 
@@ -91,10 +104,13 @@ impl Version {
 
 pub struct History {
     head: Version,
-    base_txid: TxId,
+    /// Any page of the base may be as new as this.
+    pub base_txid: TxId,
     cut_txid: TxId,
     /// The latest transaction that may have changed the planner's statistics, which moves no cookie.
     pub statistics_txid: TxId,
+    /// The latest that may have changed the schema.
+    pub schema_txid: TxId,
     pub records_moves: bool,
 }
 
@@ -108,12 +124,25 @@ impl History {
             changed: PageMap::default(),
             pages_written: 0,
             base,
+            leases: LeaseTable::default(),
         };
-        Self { head, base_txid: txid, cut_txid: txid, statistics_txid: txid, records_moves: false }
+        Self {
+            head,
+            base_txid: txid,
+            cut_txid: txid,
+            statistics_txid: txid,
+            schema_txid: txid,
+            records_moves: false,
+        }
     }
 
     pub fn head(&self) -> &Version {
         &self.head
+    }
+
+    /// Makes these the leases of the newest version, which nobody has seen yet.
+    pub fn set_leases(&mut self, leases: LeaseTable) {
+        self.head.leases = leases;
     }
 
     /// Whether a schema that the database has had in this epoch is still its schema.
@@ -126,7 +155,9 @@ impl History {
         let Version { txid, content_txid, page_count, schema_cookie, pages_written, .. } =
             self.head;
         let pages = Vec::with_capacity(overlay.as_ref().map_or(0, |it| it.pages.len()));
-        let mut undo = Undo { txid, content_txid, page_count, schema_cookie, pages_written, pages };
+        let leases = self.head.leases.clone();
+        let mut undo =
+            Undo { txid, content_txid, page_count, schema_cookie, pages_written, leases, pages };
         let txid = txid.next();
         self.head.txid = txid;
         let Some(Overlay { page_count, pages }) = overlay else {
@@ -134,6 +165,9 @@ impl History {
         };
         if let Some(header) = pages.get(&PageNo(1)) {
             self.head.schema_cookie = Some(SchemaCookie::of(&header[..]));
+        }
+        if self.head.schema_cookie != schema_cookie {
+            self.schema_txid = txid;
         }
 
         let head = &mut self.head;
@@ -181,7 +215,7 @@ impl History {
                 changed.insert(number, entry.clone());
             }
         });
-        let rebased = Version { changed, base, ..self.head };
+        let rebased = Version { changed, base, leases: self.head.leases.clone(), ..self.head };
         Some(std::mem::replace(&mut self.head, rebased))
     }
 }

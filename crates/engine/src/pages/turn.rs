@@ -1,193 +1,27 @@
-//! The right to make a database's next version, and the queue for it.
-//!
-//! Tenants take turns (round robin), so that a guest's crowd keeps no other from writing. Each one's
-//! requests are first come, first served, by when their first copies came. One that gives up and is
-//! sent again would otherwise go to the back each time, and could wait for ever.
-//!
-//! A transaction that has begun holds a snapshot and a stack, and may not wait as long as a crowd that
-//! has stepped aside. So while there is such a crowd, every other turn goes to those that have begun.
-//!
-//! An interactive transaction keeps the turn while its first read waits for the last commit to be durable.
-//! A *brief* request, which ends its own transactions, keeps it for microseconds. So after each holder
-//! that was not brief comes a *round*, in which the brief requests that are waiting go first. Each of
-//! those then waits for one interactive transaction, and not for a line of them. A round takes no longer
-//! than the holder before it did, so slow requests cannot starve that line in their turn.
+//! Taking a database's writer's turn, and waiting in its [queue](super::queue).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use parking_lot::Mutex;
-use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
-use crate::database::{Shared, State};
-use crate::engine::Common;
-use crate::{Environment, ExecuteError};
+use super::queue::{Place, TurnQueue, Waiter};
+use super::shared::{Shared, State};
+use crate::common::Common;
+use crate::error::ExecuteError;
 
 /// How often, within the time that a holder may idle, a waiter looks whether it has.
 const CHECKS_PER_IDLE_LIMIT: u32 = 5;
-/// For this long, and for this many requests, a place is kept for a repeat.
-const PLACE_KEPT: Duration = Duration::from_secs(10);
+/// It first looks so many times sooner, since a [reservation](super::habits) is short.
+const FIRST_CHECK_SOONER: u32 = 64;
+/// About as long as the seated writers take, at one write to the bucket each.
+const LONGEST_WAIT_TO_RESERVE: Duration = Duration::from_secs(4);
+/// For this many requests a place is kept for a repeat.
 const MAX_KEPT_PLACES: usize = 1024;
 const LONGEST_DISK_READ: Duration = Duration::from_millis(5);
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Waiter {
-    /// The same for all copies of a request.
-    pub request: u64,
-    /// A hash of its name.
-    pub tenant: u64,
-    /// It is expected to pass the turn on when it ends.
-    pub is_brief: bool,
-}
-
-/// The lowest goes first.
-type Place = u64;
-
-pub struct TurnQueue {
-    env: Arc<dyn Environment>,
-    places: Mutex<Places>,
-    /// Notified when it has been given up and nobody wanted it.
-    pub freed: Notify,
-}
-
-#[derive(Clone, Copy)]
-struct Round {
-    last: Place,
-    ends: Duration,
-}
-
-#[derive(Default)]
-struct Places {
-    holder: Option<Place>,
-    /// When it got the turn, unless it is brief.
-    held_since: Option<Duration>,
-    round: Option<Round>,
-    waiting: BTreeMap<Place, oneshot::Sender<()>>,
-    /// The same places by tenant, in the order of the tenants' turns. None is empty.
-    tenants: VecDeque<(u64, BTreeSet<Place>)>,
-    /// Whose the latest turn was that was given in order.
-    last_served: Option<u64>,
-    brief: BTreeSet<Place>,
-    /// Those that cannot step aside.
-    begun: BTreeSet<Place>,
-    /// The latest turn was given out of order.
-    was_passed: bool,
-    /// Of those who gave up, and about when.
-    kept: VecDeque<(Waiter, Place, Duration)>,
-    last: Place,
-    is_closed: bool,
-    is_quiescing: bool,
-}
-
-impl Places {
-    fn at_the_back(&mut self) -> Place {
-        self.last += 1;
-        self.last
-    }
-
-    fn kept_for(&mut self, waiter: Waiter, now: Duration) -> Option<Place> {
-        self.kept.retain(|&(.., left)| now < left + PLACE_KEPT);
-        let is_a_copy = |it: Waiter| (it.request, it.tenant) == (waiter.request, waiter.tenant);
-        let index = self.kept.iter().position(|&(kept, ..)| is_a_copy(kept))?;
-        self.kept.remove(index).map(|(_, place, _)| place)
-    }
-
-    fn join(&mut self, place: Place, waiter: Waiter, wake: oneshot::Sender<()>) {
-        let Waiter { tenant, is_brief, .. } = waiter;
-        self.waiting.insert(place, wake);
-        self.brief.extend(is_brief.then_some(place));
-        match self.tenants.iter_mut().find(|(it, _)| *it == tenant) {
-            Some((_, places)) => _ = places.insert(place),
-            // Last, unless it is a repeat.
-            None => {
-                let later = self.tenants.iter().position(|(_, it)| it.first() > Some(&place));
-                self.tenants.insert(later.unwrap_or(self.tenants.len()), (tenant, [place].into()));
-            }
-        }
-    }
-
-    fn leave(&mut self, place: Place) -> Option<oneshot::Sender<()>> {
-        self.tenants.retain_mut(|(_, places)| !places.remove(&place) || !places.is_empty());
-        self.begun.remove(&place);
-        self.brief.remove(&place);
-        self.waiting.remove(&place)
-    }
-
-    fn next_in_order(&mut self) -> Option<Place> {
-        if Some(self.tenants.front()?.0) == self.last_served {
-            self.tenants.rotate_left(1);
-        }
-        let (tenant, places) = self.tenants.front()?;
-        self.last_served = Some(*tenant);
-        places.first().copied()
-    }
-
-    fn next_in_round(&mut self, now: Duration) -> Option<Place> {
-        let round = self.round.take().filter(|round| now < round.ends)?;
-        let place = self.brief.first().copied().filter(|&place| place <= round.last)?;
-        self.round = Some(round);
-        Some(place)
-    }
-
-    fn next_of_all(&mut self) -> Option<Place> {
-        let may_pass = self.waiting.len() > RUNNING_PER_DATABASE && !self.was_passed;
-        let passing = self.begun.first().copied().filter(|_| may_pass);
-        self.was_passed = passing.is_some();
-        passing.or_else(|| self.next_in_order())
-    }
-
-    fn serve_next(&mut self, now: impl FnOnce() -> Duration) {
-        if self.holder.is_some() {
-            return;
-        }
-        let held_since = self.held_since.take();
-        if self.waiting.is_empty() {
-            (self.round, self.was_passed) = (None, false);
-            return;
-        }
-        let now = now();
-        if let Some(since) = held_since {
-            self.round = Some(Round { last: self.last, ends: now + now.saturating_sub(since) });
-        }
-        self.holder = self.next_in_round(now).or_else(|| self.next_of_all());
-        self.held_since = self.holder.filter(|place| !self.brief.contains(place)).map(|_| now);
-        if let Some(wake) = self.holder.and_then(|place| self.leave(place)) {
-            // If it has just given up, it is about to pass the turn on.
-            let _ = wake.send(());
-        }
-    }
-}
-
-impl TurnQueue {
-    pub fn new(env: Arc<dyn Environment>) -> Self {
-        Self { env, places: Mutex::default(), freed: Notify::new() }
-    }
-
-    pub fn is_held(&self) -> bool {
-        self.places.lock().holder.is_some()
-    }
-
-    /// Whether its holder is not brief.
-    pub fn is_held_for_long(&self) -> bool {
-        self.places.lock().held_since.is_some()
-    }
-
-    /// Nobody gets the turn from now on.
-    pub fn close(&self) {
-        *self.places.lock() = Places { is_closed: true, ..Places::default() };
-    }
-
-    pub fn set_quiescing(&self, is_quiescing: bool) {
-        self.places.lock().is_quiescing = is_quiescing;
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.places.lock().is_closed
-    }
-}
+/// Writers that come more often than this are sure to come while a page is fetched from the bucket.
+const BUSY_GAP: Duration = Duration::from_millis(20);
 
 /// Dropping it passes the turn on. While it is only waited for, that leaves the queue.
 pub struct Turn {
@@ -234,8 +68,19 @@ impl Turn {
         !self.queue.places.lock().waiting.is_empty()
     }
 
-    /// Returns once another writer waits, and not before a page could have come from a disk.
+    /// For a holder that has to wait for a page. Returns once another writer waits, and not before the page could
+    /// have come from a disk. A busy database could not afford that much for each miss, so there it returns at once.
     pub async fn until_wanted(&self) {
+        let now = self.queue.env.now();
+        let is_busy = {
+            let places = &mut *self.queue.places.lock();
+            places.last_miss.replace((places.last, now)).is_some_and(|(last, then)| {
+                now < then + BUSY_GAP * (places.last - last).min(100) as u32
+            })
+        };
+        if is_busy {
+            return;
+        }
         loop {
             self.queue.env.sleep(LONGEST_DISK_READ).await;
             if self.is_wanted() {
@@ -272,11 +117,21 @@ impl Turn {
         let mut seat = None;
         let deadline = |state: &State| {
             seat = seat.take().or_else(|| shared.seats.try_acquire().ok());
-            let stays = seat.is_some() || !may_step_aside || !state.streams.may_have_the_turn();
+            let stays = seat.is_some() || !may_step_aside || !state.kept.may_have_the_turn();
             let excused = state.page_waits - page_waits_before;
-            stays.then(|| began + limits.turn_wait + excused.min(limits.longer_turn_wait))
+            let limit = began + limits.turn_wait + excused.min(limits.longer_turn_wait);
+            stays.then(|| waiter.deadline(limit))
         };
         Self::wait_until(shared, waiter, !may_step_aside, deadline).await
+    }
+
+    /// For a transaction that can also go on as a reader. It waits for the node and the bucket, but
+    /// never for another's client, which may be waiting for it.
+    pub async fn wait_to_reserve(shared: &Shared, waiter: Waiter) -> Option<Self> {
+        let (env, _seat) = (&shared.engine.env, shared.seats.try_acquire().ok()?);
+        let limit = env.now() + LONGEST_WAIT_TO_RESERVE;
+        let deadline = |state: &State| (!state.kept.has_idle_writer(env.now())).then_some(limit);
+        Self::wait_until(shared, waiter, true, deadline).await.ok()?
     }
 
     /// For a request that has no stack.
@@ -285,6 +140,7 @@ impl Turn {
         waiter: Waiter,
         deadline: Duration,
     ) -> Result<Self, ExecuteError> {
+        let deadline = waiter.deadline(deadline);
         Self::wait_until(shared, waiter, false, |_| Some(deadline)).await?.ok_or(ExecuteError::Busy)
     }
 
@@ -297,47 +153,27 @@ impl Turn {
     ) -> Result<Option<Self>, ExecuteError> {
         let Common { env, limits, .. } = &*shared.engine;
         let (mut turn, mut woken) = Self::queue_up(shared, waiter, has_begun);
+        let (began, period) = (env.now(), limits.blocking_transaction_idle / CHECKS_PER_IDLE_LIMIT);
+        let mut check_after = period / FIRST_CHECK_SOONER;
         loop {
-            let Some(deadline) = deadline(&shared.state.lock()) else { return Ok(None) };
             let now = env.now();
+            shared.state.lock().kept.end_idle_reservation(now);
+            let Some(deadline) = deadline(&shared.state.lock()) else { return Ok(None) };
             turn.waiter = Some((waiter, now));
             if now >= deadline {
                 return Err(ExecuteError::Busy);
             }
-            let evicted = shared.state.lock().streams.evict_idle_writer(now, limits);
+            let evicted = shared.state.lock().kept.evict_idle_writer(now, limits);
             drop(evicted);
-            let pause = limits.blocking_transaction_idle / CHECKS_PER_IDLE_LIMIT;
-            let pause = env.sleep(pause.min(deadline - now));
-            if let Either::Left((woken, _)) = select(&mut woken, pause).await {
+            let check =
+                env.sleep(deadline.min(began + check_after).saturating_sub(now).min(period));
+            check_after += check_after.min(period);
+            if let Either::Left((woken, _)) = select(&mut woken, check).await {
                 turn.waiter = None;
                 let may_write =
                     woken.is_ok() && (has_begun || !shared.turn.places.lock().is_quiescing);
                 return may_write.then_some(Some(turn)).ok_or(ExecuteError::Closed);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The order in which places are served, if their tenants join with them in this one.
-    fn served(joining: &[(Place, u64)]) -> Vec<Place> {
-        let mut places = Places::default();
-        for &(place, tenant) in joining {
-            places.join(place, Waiter { tenant, ..Waiter::default() }, oneshot::channel().0);
-        }
-        let next = || {
-            places.serve_next(Duration::default);
-            places.holder.take()
-        };
-        std::iter::from_fn(next).collect()
-    }
-
-    #[test]
-    fn tenants_take_turns_and_a_repeat_keeps_its_place_among_them() {
-        assert_eq!(served(&[(1, 7), (2, 7), (3, 7), (4, 8), (5, 9), (6, 8)]), [1, 4, 5, 2, 6, 3]);
-        assert_eq!(served(&[(1, 7), (3, 8), (4, 9), (2, 6)]), [1, 2, 3, 4]);
     }
 }

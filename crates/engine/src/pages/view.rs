@@ -1,19 +1,27 @@
 //! The file that one connection sees.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, select};
+use roost_breaks::broken;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
+use roost_protocol::leases::{LeaseState, LeaseTable};
+use roost_protocol::read_lease::Needed;
 
-use super::header::{ChangeCounter, SchemaCookie};
+use super::habits::{Habits, Opening};
+use super::header::{self, ChangeCounter, SchemaCookie};
 use super::history::{Footprint, History, Undo, Version};
 use super::overlay::Overlay;
-use super::turn::{Turn, Waiter};
-use crate::database::Shared;
-use crate::{BadRequest, ExecuteError, PageReader, vfs};
+use super::queue::Waiter;
+use super::shared::Shared;
+use super::turn::Turn;
+use crate::error::{BadRequest, ExecuteError};
+use crate::fiber;
+use crate::outside::PageReader;
 
 /// A longer wait for one page is the bucket's fault, and not the request's.
 const LONGEST_COUNTED_WAIT: Duration = Duration::from_secs(1);
@@ -51,32 +59,42 @@ pub struct View {
     base_reads: u32,
     /// Taken with SQLite's reserved lock, and kept until the request's commits are published.
     turn: Option<Turn>,
+    /// The turn is only [reserved](super::habits), and nothing rests on it.
+    is_reserved: bool,
+    /// Of the open transaction, for as long as that may get a reservation.
+    opening: Option<Opening>,
     /// Who it is in the queue for the turn.
     pub waiter: Waiter,
     /// How long this request has waited for pages while it had the turn.
-    page_waits: Duration,
+    pub page_waits: Duration,
     in_write_transaction: bool,
     /// The open transaction was begun as one that only reads.
     pub read_only: bool,
     /// No transaction may write, however it was begun.
     pub caller_is_read_only: bool,
     pub is_unclaimed: bool,
+    /// See [`Request::allow_long_statements`](crate::Request::allow_long_statements).
+    pub is_unhurried: bool,
     /// Something other than a DELETE has written since all changes were last published.
     pub may_have_added: bool,
     /// How many the request has taken.
     pub snapshots_taken: u64,
-    /// An earlier request has tried to write in the open transaction, which need not have changed a page.
+    /// An earlier request has taken the write lock for the open transaction, or tried to write in it.
     pub came_with_write: bool,
+    /// For the request that took the open transaction's snapshot, unless its reads trusted a clock.
+    pub witness: Option<Needed>,
     /// Its run could be given up and redone, and need not keep its stack to wait for the turn.
     pub may_step_aside: bool,
     /// It has been given up for that reason.
     pub stepped_aside: bool,
-    /// Until then it lets another writer have the turn while it waits for a page. Its run is then redone.
-    pub gives_way_until: Duration,
+    /// It lets another writer have the turn while it waits for a page. Its run is then redone.
+    pub may_give_way: bool,
     /// It has been given up for that reason.
     pub gave_way: bool,
     own_changes: ChangeCounter,
     seen: TxId,
+    /// The newest transaction to have changed a page that its stream has read.
+    relied_on: TxId,
     failure: Option<ExecuteError>,
 }
 
@@ -93,21 +111,26 @@ impl View {
             reader: None,
             base_reads: 0,
             turn: None,
+            is_reserved: false,
+            opening: None,
             waiter: Waiter::default(),
             page_waits: Duration::ZERO,
             in_write_transaction: false,
             read_only: false,
             caller_is_read_only: false,
             is_unclaimed: false,
+            is_unhurried: false,
             may_have_added: false,
             snapshots_taken: 0,
             came_with_write: false,
+            witness: None,
             may_step_aside: false,
             stepped_aside: false,
-            gives_way_until: Duration::ZERO,
+            may_give_way: false,
             gave_way: false,
             own_changes: ChangeCounter::default(),
             seen,
+            relied_on: TxId::default(),
             failure: None,
         }
     }
@@ -119,6 +142,19 @@ impl View {
     /// The newest transaction that anything in the connection, its schema included, came from.
     pub fn seen(&self) -> TxId {
         self.seen
+    }
+
+    /// From this transaction to the one [seen](Self::seen), all versions are alike in the pages that were read.
+    ///
+    /// The first page does not count, since every commit changes its header. So this says nothing of
+    /// the schema, and whatever shows the header must [rely on all](Self::rely_on_all).
+    pub fn relied_on(&self) -> TxId {
+        self.relied_on
+    }
+
+    /// For a result that does not follow from the schema and the pages that were read.
+    pub fn rely_on_all(&mut self) {
+        self.relied_on = self.relied_on.max(self.seen);
     }
 
     /// How far the commits through this view have moved the header's counter.
@@ -204,7 +240,13 @@ impl View {
         let snapshot = self.snapshot.as_ref().expect("SQLite reads under its shared lock");
         let changed = (self.uncommitted.iter().chain(&self.committed))
             .find_map(|overlay| overlay.pages.get(&number))
-            .or_else(|| snapshot.changed.get(number).map(|changed| &changed.page));
+            .or_else(|| {
+                let changed = snapshot.changed.get(number)?;
+                if number != PageNo(1) && !broken!(AReadOverlooksItsPages) {
+                    self.relied_on = self.relied_on.max(changed.txid);
+                }
+                Some(&changed.page)
+            });
         if let Some(page) = changed {
             copy(&page[..]);
             return Ok(());
@@ -218,7 +260,7 @@ impl View {
         } else {
             let mut reader = self.reader.take().unwrap_or_else(|| snapshot.base.clone().reader());
             let began = self.shared.engine.env.now();
-            let fetched = self.wait_for_page(reader.fetch(number), began)?;
+            let fetched = self.wait_for_page(reader.fetch(number))?;
             self.reader = Some(reader);
             let page = fetched.map_err(|error| self.fail(error.into()))?;
             self.count_page_wait(self.shared.engine.env.now().saturating_sub(began))?;
@@ -231,13 +273,14 @@ impl View {
     fn wait_for_page<T: Send>(
         &mut self,
         mut fetch: impl Future<Output = T> + Send + Unpin,
-        now: Duration,
     ) -> Result<T, Refusal> {
+        self.end_reservation();
         // SQL that has been offloaded is too slow to be run twice.
-        let may_give_way = now < self.gives_way_until && !vfs::is_offloaded();
+        let may_give_way = self.may_give_way && !fiber::is_offloaded();
         let Some(turn) = self.turn.take_if(|_| may_give_way) else {
             return self.wait_unless_ready(fetch);
         };
+        let began = self.shared.engine.env.now();
         let first = async {
             match select(&mut fetch, pin!(turn.until_wanted())).await {
                 Either::Left((page, _)) => Some(page),
@@ -250,6 +293,8 @@ impl View {
         }
         drop(turn);
         self.wait(fetch)?;
+        self.page_waits +=
+            self.shared.engine.env.now().saturating_sub(began).min(LONGEST_COUNTED_WAIT);
         self.gave_way = true;
         Err(self.fail(ExecuteError::Busy))
     }
@@ -277,8 +322,50 @@ impl View {
         if self.is_unclaimed { Err(self.fail(ExecuteError::Closed)) } else { Ok(()) }
     }
 
+    /// The state of a lease in the version that the running statement reads.
+    pub fn lease_state(&mut self, name: &[u8]) -> Result<LeaseState, Refusal> {
+        let has_snapshot = self.snapshot.is_some();
+        if !has_snapshot {
+            self.begin_read();
+        }
+        let now = self.shared.engine.env.now();
+        let (state, needs_owner) =
+            self.snapshot.as_ref().expect("it has one").leases.tell(name, now);
+        self.snapshot.take_if(|_| !has_snapshot);
+        self.rely_on_all();
+        if needs_owner { self.need_owner().map(|()| state) } else { Ok(state) }
+    }
+
     pub fn may_write(&self) -> bool {
         !self.read_only && !self.caller_is_read_only
+    }
+
+    pub fn has_write_lock(&self) -> bool {
+        self.in_write_transaction
+    }
+
+    /// Before the query that takes the snapshot of a transaction which a later request may write in.
+    pub fn open_with(&mut self, sql: &[u8]) {
+        let shared = self.shared.clone();
+        let opening = || Opening::new(sql, shared.engine.env.now());
+        if self.turn.is_none() && shared.state.lock().habits.expects_a_write(opening()) {
+            self.turn = Turn::try_take(&shared, self.waiter)
+                .or_else(|| self.wait(Turn::wait_to_reserve(&shared, self.waiter)).ok().flatten());
+            self.is_reserved = self.turn.is_some();
+        }
+        self.opening = Some(opening());
+    }
+
+    /// The transaction tries to write, or has ended.
+    pub fn take_opening(&mut self) -> Option<Opening> {
+        self.opening.take()
+    }
+
+    /// Lets other writers go on, if the turn is only reserved.
+    pub fn end_reservation(&mut self) {
+        if std::mem::take(&mut self.is_reserved) {
+            self.turn = None;
+        }
     }
 
     /// The turn is kept even if the snapshot proves stale, so that a second try cannot fail.
@@ -294,6 +381,7 @@ impl View {
             return Err(Refusal::StaleSnapshot);
         }
         self.take_turn()?;
+        self.is_reserved = false;
         let snapshot = self.snapshot.as_ref().expect("SQLite writes under its shared lock");
         if snapshot.content_txid != self.shared.state.lock().history.head().content_txid {
             return Err(Refusal::StaleSnapshot);
@@ -304,24 +392,57 @@ impl View {
 
     pub fn write(&mut self, number: PageNo, page: &[u8; PAGE_BYTES]) -> Result<(), Refusal> {
         let committed_pages = self.committed.as_ref().map_or(0, |overlay| overlay.pages.len());
-        let max_pages = self.shared.engine.limits.transaction_bytes / PAGE_BYTES;
         let overlay = self.uncommitted();
         let added = match number.0.checked_sub(overlay.page_count) {
             Some(growth @ 1..) => growth as usize,
             _ => usize::from(!overlay.pages.contains_key(&number)),
         };
-        let pages = committed_pages + overlay.pages.len() + added;
-        if pages > max_pages {
+        let own_pages = overlay.pages.len() + added;
+        // The limit is on what a commit keeps, and this only stops early what is sure to break it.
+        if own_pages > self.max_pages() && !self.may_shrink()? {
             return Err(Refusal::TransactionTooLarge);
         }
+        let pages = committed_pages + own_pages;
         if pages > self.pages_charged {
-            if !vfs::hold_pages((pages - self.pages_charged) * PAGE_BYTES) {
+            if !fiber::hold_pages((pages - self.pages_charged) * PAGE_BYTES) {
                 return Err(Refusal::OutOfMemory);
             }
             self.pages_charged = pages;
         }
         self.uncommitted().write(number, Page::new(page));
         Ok(())
+    }
+
+    /// Whether a commit can cut off pages that its own transaction has written. Until it has, only the request's
+    /// share of memory bounds them. A `VACUUM` shrinks any file, but writes no page that it cuts off.
+    fn may_shrink(&mut self) -> Result<bool, Refusal> {
+        let mut may_shrink = false;
+        if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.page_count > 0) {
+            self.read(PageNo(1), |header| may_shrink = header::has_auto_vacuum(header))?;
+        }
+        Ok(may_shrink)
+    }
+
+    /// For when SQLite has written all of a transaction's pages, and has yet to cut the file to the size in
+    /// its header. The request's commits are published as one, so a page counts once for all of them.
+    pub fn check_commit_size(&mut self) -> Result<(), Refusal> {
+        let Some(later) = &self.uncommitted else { return Ok(()) };
+        let earlier = self.committed.as_ref().map(|overlay| &overlay.pages);
+        if later.pages.len() + earlier.map_or(0, BTreeMap::len) <= self.max_pages() {
+            return Ok(());
+        }
+        let header = later.pages.get(&PageNo(1));
+        let kept = ..=PageNo(header.map_or(later.page_count, |it| header::page_count(&it[..])));
+        let only_earlier = (earlier.into_iter().flat_map(|pages| pages.range(kept)))
+            .filter(|(number, _)| !later.pages.contains_key(number));
+        match later.pages.range(kept).count() + only_earlier.count() <= self.max_pages() {
+            true => Ok(()),
+            false => Err(Refusal::TransactionTooLarge),
+        }
+    }
+
+    fn max_pages(&self) -> usize {
+        self.shared.engine.limits.transaction_bytes / PAGE_BYTES
     }
 
     pub fn resize(&mut self, page_count: u32) {
@@ -369,7 +490,12 @@ impl View {
     }
 
     /// Makes the request's commits the next version. A transaction that is open goes on from there.
-    pub fn publish(&mut self, history: &mut History) -> (Changes, Undo) {
+    /// `leases` is `None` if they stay as they are.
+    pub fn publish(
+        &mut self,
+        history: &mut History,
+        leases: Option<LeaseTable>,
+    ) -> (Changes, Undo) {
         let commits = self.committed.take();
         assert!(commits.is_none() || self.has_turn(), "only the holder of the turn changes pages");
         // With no commits of its own beneath it, an open transaction may be reading an older version.
@@ -378,6 +504,7 @@ impl View {
             self.seen = history.head().txid.next();
         }
         let published = history.commit(commits);
+        leases.into_iter().for_each(|leases| history.set_leases(leases));
         self.may_have_added &= self.in_write_transaction;
         if follows_commits {
             self.snapshot = Some(history.head().clone());
@@ -408,10 +535,18 @@ impl View {
         Ok(())
     }
 
-    /// Gives up the turn, unless a write transaction is still open.
-    pub fn spare_turn(&mut self) -> Option<Turn> {
+    /// Gives up the turn, unless a write transaction is still open, or a deferred one may reserve it.
+    pub fn spare_turn(&mut self, history: &History, habits: &Habits) -> Option<Turn> {
         assert!(!self.has_commits(), "commits are published before the turn is passed on");
-        self.turn.take_if(|_| !self.in_write_transaction)
+        let can_win = |it: &Version| it.content_txid == history.head().content_txid;
+        let reserves = !self.in_write_transaction
+            && self.snapshot.as_ref().is_some_and(can_win)
+            && self.opening.is_some_and(|it| habits.may_reserve(it, self.shared.engine.env.now()));
+        if reserves && self.turn.is_none() {
+            self.turn = Turn::try_take(&self.shared, self.waiter);
+        }
+        self.is_reserved = reserves && self.turn.is_some();
+        self.turn.take_if(|_| !self.in_write_transaction && !reserves)
     }
 
     /// Takes the turn away from a view that is about to be discarded.
@@ -429,7 +564,7 @@ impl View {
         if self.failure.is_some() {
             return Err(Refusal::Failed);
         }
-        vfs::wait(future).map_err(|_| self.fail(ExecuteError::Closed))
+        fiber::wait(future).map_err(|_| self.fail(ExecuteError::Closed))
     }
 
     /// Aside, a wait costs two hops between threads, and most of a scan's pages have come already.
@@ -437,8 +572,8 @@ impl View {
         &mut self,
         mut future: impl Future<Output = T> + Send + Unpin,
     ) -> Result<T, Refusal> {
-        if vfs::is_offloaded()
-            && !vfs::is_cancelled()
+        if fiber::is_offloaded()
+            && !fiber::is_cancelled()
             && self.failure.is_none()
             && let Some(output) = (&mut future).now_or_never()
         {

@@ -2,8 +2,9 @@
 
 use roost_hrana::Error;
 
-use super::{Failure, Kind};
-use crate::Limits;
+use super::Failure;
+use crate::context::Kind;
+use crate::limits::Limits;
 use crate::vfs::{Connection, SqliteError, codes};
 
 pub const PARSE_ERROR: &str = "SQL_PARSE_ERROR";
@@ -44,8 +45,9 @@ fn explain_sqlite(connection: &Connection, mut error: SqliteError) -> Error {
     if error.code() == codes::SQLITE_AUTH && context.sandbox.asked.key_action_refused {
         let message = "not executed, since a foreign key would carry this change to the table's \
             children after this caller's PRAGMA foreign_keys = OFF, which has no effect on another \
-            stream or inside a transaction; to allow that, send PRAGMA foreign_keys = ON outside a \
-            transaction, or to avoid it send OFF in one script with this statement, before any BEGIN";
+            stream or inside a transaction; to allow that, send PRAGMA foreign_keys = ON in one script \
+            with this statement, before any BEGIN, or to avoid it send OFF there; if no client needs its \
+            OFF any longer, send PRAGMA roost_forget_offs";
         return Error::new(KEYS_ARE_ON, message);
     }
     let denial = context.sandbox.denial.take();

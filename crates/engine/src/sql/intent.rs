@@ -3,8 +3,8 @@
 //! A late copy of its request may meet that state. So a request that could have committed must bind
 //! its key, and one that could only have read must cost no write.
 
-use super::Kind;
 use super::errors::{is_syntax_error, may_leave_a_trace};
+use crate::context::Kind;
 use crate::vfs::{Connection, SqliteError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

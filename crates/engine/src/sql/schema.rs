@@ -3,32 +3,37 @@
 use roost_format::PageNo;
 use roost_hrana::ValueRef;
 
-use super::Context;
 use super::errors::may_leave_a_trace;
 use super::statement::{run_own, with_own};
+use crate::context::Context;
+use crate::error::{BadRequest, ExecuteError};
+use crate::fiber;
 use crate::pages::{SchemaCookie, View};
-use crate::vfs::{self, Connection, SqliteError, codes};
-use crate::{BadRequest, ExecuteError};
+use crate::vfs::{Connection, SqliteError, codes};
 
 const HEADER_BYTES: usize = 100;
 
 /// The first row is there so that even an empty schema has one, at which the header can be read from
 /// the same snapshot.
-const ROWS: &str = "SELECT NULL UNION ALL SELECT sql FROM main.sqlite_schema";
+const ROWS: &str = "SELECT NULL, 0 UNION ALL \
+    SELECT sql, type = 'table' AND NOT coalesce(rootpage, 0) FROM main.sqlite_schema";
 
 /// An unknown name makes the compiler compare its schema with the database's, and parse that again if
 /// they differ. It ends the read that this takes, so a transaction has still not chosen its snapshot.
 const UNKNOWN_NAME: &str = "SELECT no_such_column FROM main.sqlite_schema";
 
 /// Makes SQLite parse the schema, and returns the cookie of that very one.
-pub(super) fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError> {
+pub fn load(connection: &Connection) -> Result<SchemaCookie, SqliteError> {
     with_own(connection, ROWS, |mut rows| {
         rows.step()?;
         let header = read_header(&mut connection.context().view)?;
         while rows.step()? {
-            if let Some(ValueRef::Text(text)) = rows.row().next() {
+            let mut row = rows.row();
+            if let Some(ValueRef::Text(text)) = row.next() {
                 connection.context().trail.add_to_schema(text);
             }
+            let is_ordinary = matches!(row.next(), Some(ValueRef::Integer(0)));
+            connection.context().has_virtual_tables |= !is_ordinary;
         }
         Ok(SchemaCookie::of(&header))
     })
@@ -121,18 +126,18 @@ pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
     drop(context);
     let limit = engine.limits.statement_time / 2;
     // A later request will not hold what this one does, such as the schema's first copy.
-    vfs::renew_limit();
+    fiber::renew_limit();
     let trial = Connection::open(Context::new(view), &engine.limits).or(Err(ExecuteError::Busy))?;
     let loaded = load(&trial);
     // What it took is not the stream's connection's.
-    vfs::take_growth();
+    fiber::take_growth();
     if loaded.is_ok() {
         // The stream's own connection may have forgotten its schema, or gone on to another.
         check_schema_size(&trial)?;
     }
     let mut trial = trial.context();
     trial.tick();
-    if let Some(refusal) = vfs::refusal() {
+    if let Some(refusal) = fiber::refusal() {
         return Err(refusal.into());
     }
     let is_slow = trial.pace.statement_spent() > limit;
@@ -148,7 +153,7 @@ pub fn check_schema_opens(connection: &Connection) -> Result<(), ExecuteError> {
 }
 
 /// A database with no pages has a header of zeros.
-pub(super) fn read_header(view: &mut View) -> Result<[u8; HEADER_BYTES], SqliteError> {
+pub fn read_header(view: &mut View) -> Result<[u8; HEADER_BYTES], SqliteError> {
     let mut header = [0; HEADER_BYTES];
     if view.page_count() > 0 {
         let copy = |page: &[u8]| header.copy_from_slice(&page[..HEADER_BYTES]);

@@ -5,10 +5,12 @@ use std::ffi::c_int;
 use roost_hrana::{Effect, Error, NamedArg, RowError, Rows, TooLarge, UNSENDABLE, Value, ValueRef};
 
 use super::errors::may_leave_a_trace;
-use super::kind::{after_begin_readonly, begins_read_only};
-use super::sandbox::{HIDDEN_OPTIMIZE, StandIn};
-use super::{Kind, PARSE_ERROR, settings};
-use crate::BadRequest;
+use super::{PARSE_ERROR, settings};
+use crate::context::kind::{after_begin_readonly, begins_read_only};
+use crate::context::sandbox::{HIDDEN_OPTIMIZE, StandIn};
+use crate::context::{Kind, Usage};
+use crate::error::BadRequest;
+use crate::fiber;
 use crate::vfs::{self, Connection, SqliteError, Statement, codes};
 
 pub const NO_STATEMENT: &str = "SQL_NO_STATEMENT";
@@ -27,6 +29,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// For a statement that did not compile: whether it might have on another schema.
+    pub fn is_up_to_the_schema(&self) -> bool {
+        matches!(self, Self::Sqlite(error) if error.code() == vfs::codes::SQLITE_ERROR && !super::errors::is_syntax_error(error))
+    }
+
     pub fn may_leave_a_trace(&self) -> bool {
         match self {
             Self::Sqlite(error) => may_leave_a_trace(error),
@@ -67,13 +74,14 @@ pub fn check_text(sql: &str) -> Result<(), Error> {
 /// Compiles a text that must hold exactly one statement.
 pub fn compile<'c>(connection: &'c Connection, sql: &str) -> Result<Statement<'c>, Failure> {
     if let Some(statement) = connection.cached(sql) {
-        vfs::note_reach(statement.reach());
+        fiber::note_reach(statement.reach());
         return Ok(statement);
     }
     let mut statement = compile_afresh(connection, sql)?;
     let asked = connection.context().sandbox.asked;
     let is_rare = asked.optimizes || matches!(statement.kind(), Kind::Unknown | Kind::Schema);
-    let needs_usage = asked.usage.touches_temp() || asked.usage.savepoint.is_some();
+    let usage @ Usage { savepoint, reads_a_lease, writes_timers, .. } = asked.usage;
+    let needs_usage = usage.touches_temp() || savepoint.is_some() || reads_a_lease || writes_timers;
     if !asked.pragma && !needs_usage && !is_rare && !statement.is_explain() {
         statement.cache_as(sql);
     }
@@ -141,7 +149,7 @@ pub fn compile_first<'c, 's>(
     }
     statement.set_kind(kind);
     statement.set_reach(asked.reach());
-    vfs::note_reach(asked.reach());
+    fiber::note_reach(asked.reach());
     Ok((statement, rest))
 }
 
@@ -245,7 +253,7 @@ pub fn run<'c>(
 
     let mut at_row = statement.step()?;
     if let Some((rows, want_rows)) = out {
-        if let Err(error) = rows.columns(statement.columns(), vfs::hold_columns) {
+        if let Err(error) = rows.columns(statement.columns(), fiber::hold_columns) {
             let has_ended_a_write = !at_row && !statement.is_readonly();
             let fatal = match &error {
                 RowError::TooLarge(too_large) => Some(Error::from(*too_large)),
@@ -260,7 +268,7 @@ pub fn run<'c>(
         }
         while at_row && want_rows {
             let name_of = |index| statement.columns().nth(index)?.name;
-            if let Err(error) = rows.row(statement.row(), vfs::hold_reply, name_of) {
+            if let Err(error) = rows.row(statement.row(), fiber::hold_reply, name_of) {
                 return Err(stop_at_row(statement, error));
             }
             at_row = statement.step()?;
@@ -295,12 +303,12 @@ fn take_care(connection: &Connection, statement: &Statement<'_>) -> Result<(), F
         context.has_vectors |= connection.has_vector_table();
     }
     if statement.is_large() || context.has_vectors {
-        vfs::offload();
+        fiber::offload();
     }
     if context.has_vectors {
-        vfs::allow_overdraft();
+        fiber::allow_overdraft();
     }
-    if vfs::is_cancelled() { Err(stopped(codes::SQLITE_INTERRUPT)) } else { Ok(()) }
+    if fiber::is_cancelled() { Err(stopped(codes::SQLITE_INTERRUPT)) } else { Ok(()) }
 }
 
 fn stopped(extended_code: c_int) -> Failure {

@@ -1,11 +1,12 @@
 //! Checks a transaction's foreign keys itself, when SQLite's count of violations may be too low.
 //!
 //! SQLite keeps one count of deferred violations, and lets a transaction commit if that is zero. A
-//! `DROP TABLE` that [ignores the table's children](super::KeyActions) makes orphans that are not counted.
+//! `DROP TABLE` that [ignores the table's children](crate::context::KeyActions) makes orphans that are not counted.
 //! When one of them is deleted, or gets a parent again, SQLite still takes one off the count. That can
 //! cancel a true violation of any other key.
 
-use super::{Kind, Ran, SavepointOp, run_own};
+use super::run_own;
+use crate::context::{Kind, SavepointOp};
 use crate::vfs::{Connection, SqliteError, codes};
 
 /// The children of a table that is gone are let be, as they would be with foreign keys off.
@@ -14,47 +15,6 @@ use crate::vfs::{Connection, SqliteError, codes};
 /// under that no table of a client's can stand in for one. All of Roost's own queries name them so.
 const FIND_VIOLATION: &str = "SELECT 1 FROM builtin.pragma_foreign_key_check \
     WHERE parent COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema WHERE type = 'table')";
-
-/// What the open transaction has done to SQLite's count.
-#[derive(Debug, Default)]
-pub struct Violations {
-    /// A SAVEPOINT began it, so a RELEASE may commit it.
-    began_with_savepoint: bool,
-    /// If so, the hashes of its open savepoints' names, outermost first.
-    savepoints: Vec<u64>,
-    has_uncounted_orphans: bool,
-    may_be_undercounted: bool,
-}
-
-impl Violations {
-    /// For a statement that starts in autocommit, and so may begin a transaction.
-    pub fn before(kind: Kind) -> Self {
-        Self { began_with_savepoint: kind == Kind::Savepoint(SavepointOp::Open), ..Self::default() }
-    }
-
-    pub fn handle_success(&mut self, ran: Ran) {
-        let (Kind::Savepoint(op), Some(name)) = (ran.kind, ran.usage.savepoint) else { return };
-        if op == SavepointOp::Open {
-            self.savepoints.extend(self.began_with_savepoint.then_some(name));
-        } else if let Some(depth) = self.depth_of(name) {
-            self.savepoints.truncate(depth + usize::from(op == SavepointOp::RollBack));
-        }
-    }
-
-    /// Of two savepoints with one name, SQLite takes the inner.
-    fn depth_of(&self, name: u64) -> Option<usize> {
-        self.savepoints.iter().rposition(|&open| open == name)
-    }
-
-    pub fn handle_ignored_children(&mut self) {
-        self.has_uncounted_orphans = true;
-    }
-
-    /// SQLite has taken one off its count.
-    pub fn handle_mended(&mut self) {
-        self.may_be_undercounted |= self.has_uncounted_orphans;
-    }
-}
 
 /// Fails as SQLite's own check does, if a statement of this kind could commit a violation that was cancelled.
 /// `PRAGMA roost_end_deferral` also fails for one that SQLite has counted.

@@ -1,60 +1,76 @@
 //! A request from its connection to its reply, and from there to publication.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_breaks::broken;
 use roost_format::{Changes, TxId};
-use roost_hrana::{Place, Reply, Unkept};
-use roost_protocol::scheduler::memory::Use;
+use roost_hrana::{Notice, Place, Reply, Unkept};
+use roost_memory::Use;
+use roost_protocol::leases::LeaseTable;
 
-use super::baton::{Baton, Hold};
 use super::foreign_keys::{ForeignKeys, KeysNews};
-use super::runner::{Runner, Status, Trace, check_reply_size};
-use super::table::Answer;
+use super::owing::judge;
+use super::runner::{Runner, check_reply_size};
 use super::ticket::{Destination, Ticket};
-use crate::blame::Suspect;
-use crate::database::State;
+use super::trace::{Status, Trace};
+use crate::error::{BadRequest, Closed, ExecuteError};
+use crate::fiber;
 use crate::pages::{Passable, Turn};
-use crate::sql::{self, Settings, Untold};
-use crate::vfs::{self, Connection};
-use crate::{BadRequest, Closed, ExecuteError, Request};
+use crate::request::baton::{Baton, Hold};
+use crate::request::{Owes, Request};
+use crate::sql::{self, KeysPragma, Settings, Untold};
+use crate::state::streams::Answer;
+use crate::state::{Kept, State};
+use crate::timers::{self, Review, TimerNews};
+use crate::vfs::Connection;
 
-/// A writer that is still meeting cold pages after this keeps the turn, so that it ends at last.
-const GIVES_WAY_FOR: Duration = Duration::from_millis(500);
+/// A writer that meets still more cold pages keeps the turn, so that it ends at last. It is a count and no time,
+/// or in a backlog every writer would be too old to give way, and the backlog would never end.
+const GIVES_WAY_TIMES: u32 = 8;
 
 #[derive(Debug)]
 pub struct Executed {
     /// The whole HTTP body.
     pub reply: Bytes,
-    /// The newest published transaction that anything in the reply was computed from, errors
-    /// included. `None` if it depends on no data, as with a bare BEGIN.
+    /// The reply is true, errors included, once this transaction is durable. Later ones in its snapshot
+    /// changed nothing that it read. `None` if it depends on no data, as with a bare BEGIN.
     pub saw: Option<TxId>,
     /// The transaction whose state the reply shows. It is older than `saw` if the connection has looked
-    /// at the database since, for something that is not in the reply.
+    /// at the database since, for something that is not in the reply. A step that only ends a transaction
+    /// has that transaction's snapshot here, though it `saw` nothing.
     pub shown: Option<TxId>,
-    /// False if the reply depends on no data, or only on the snapshot that its transaction came with.
-    /// It is then as fresh as the reply to the request that took the snapshot, for which this was true.
-    pub reads_afresh: bool,
-    /// If so, its reply may acknowledge a write, even though that changed nothing and needs no commit.
-    pub tried_to_write: bool,
+    /// The reply says `TRANSACTION_LOST`, and shows no state after that.
+    pub is_lost: bool,
+    pub owes: Owes,
+    /// It leaves a transaction open that has written, so a later request decides what comes of it.
+    pub leaves_writes: bool,
+    /// A statement of it has failed, and it leaves no transaction open.
+    pub has_failed: bool,
     /// Present if the request committed, tried to write in a transaction that has ended, or has news
     /// of foreign keys. The reply is true only once this is published.
     pub write: Option<Write>,
     /// What must be remembered for [`Request::expect_foreign_keys_off`].
     pub foreign_keys: Option<KeysNews>,
+    /// It must be published with the write.
+    pub timers: Option<Box<TimerNews>>,
 }
 
 impl From<Answer> for Executed {
-    fn from(Answer { reply, saw, shown }: Answer) -> Self {
+    fn from(Answer { reply, saw, shown, is_lost, owes }: Answer) -> Self {
         Self {
             reply,
             saw,
             shown,
-            reads_afresh: true,
-            tried_to_write: false,
+            is_lost,
+            owes,
+            leaves_writes: false,
+            has_failed: false,
             write: None,
             foreign_keys: None,
+            timers: None,
         }
     }
 }
@@ -106,10 +122,19 @@ impl Write {
     /// `log` is called under the database's lock: in the order of transaction numbers, never during
     /// a cut, and before any other request can see the commits. It must not call the database.
     pub fn publish(self, log: impl FnOnce(TxId, Changes)) -> Result<TxId, Closed> {
+        self.publish_with(None, log)
+    }
+
+    /// The same, for a transaction that changes the database's `leases` to these.
+    pub fn publish_with(
+        self,
+        leases: Option<LeaseTable>,
+        log: impl FnOnce(TxId, Changes),
+    ) -> Result<TxId, Closed> {
         let Self(finished, passable) = self;
         finished.settle(|state, connection, answer| {
             passable.iter().for_each(|passable| state.past.keep(passable, state.history.head()));
-            let (changes, undo) = connection.context().view.publish(&mut state.history);
+            let (changes, undo) = connection.context().view.publish(&mut state.history, leases);
             let txid = state.history.head().txid;
             if connection.context().sandbox.may_have_changed_statistics {
                 state.history.statistics_txid = txid;
@@ -120,7 +145,7 @@ impl Write {
             {
                 state.past.list(txid, passable, undo);
             }
-            (answer.saw, answer.shown) = (Some(txid), Some(txid));
+            (answer.saw, answer.shown, answer.owes) = (Some(txid), Some(txid), Owes::AsARead);
             log(txid, changes);
             txid
         })
@@ -156,9 +181,9 @@ impl Finished {
             return Err(Closed);
         }
         let output = first(&mut state, &connection, &mut answer);
-        let State { pool, history, .. } = &mut *state;
+        let State { kept: Kept { pool, .. }, history, habits, .. } = &mut *state;
         let outdated = pool.take_outdated(history);
-        let turn = connection.context().view.spare_turn();
+        let turn = connection.context().view.spare_turn(history, habits);
         let unwanted = ticket.settle(&mut state, answer, connection, destination);
         drop(state);
         drop((turn, outdated, unwanted));
@@ -176,18 +201,20 @@ pub fn run(
     mut turn: Option<Turn>,
 ) -> Result<Option<Executed>, ExecuteError> {
     let engine = &ticket.shared.engine;
-    let (suspect, holds) = (Suspect::new(request, engine.hasher), engine.holds.lock().clone());
-    let _noted = vfs::note(Some(suspect.evidence()));
+    let (suspect, holds) = (request.suspect(engine.hasher), engine.holds.lock().clone());
+    let _noted = fiber::note(Some(suspect.evidence()));
     // Here a repeat has been answered already, so what is refused has never run.
     holds.iter().try_for_each(|holds| suspect.check(holds))?;
     let may_share = holds.as_ref().is_none_or(|holds| !holds.isolates(&suspect.evidence()));
     let mut may_step_aside = held.is_none() && turn.is_none();
     // One that has stepped aside has given up its place, and may run only while it has the turn.
-    let gives_way_until =
-        if may_step_aside { engine.env.now() + GIVES_WAY_FOR } else { Duration::ZERO };
+    let mut ways_to_give = if may_step_aside { GIVES_WAY_TIMES } else { 0 };
+    // Those of runs that gave way count too, or a request with too many would meet its deadline before their limit.
+    let mut page_waits = Duration::ZERO;
     let (mut overran, mut refused, mut spare) = (Vec::new(), None, None);
     // What a stream has held, or has lost, is judged by the newest version.
-    let mut durable = request.durable.filter(|_| request.baton.hold == Hold::Nothing);
+    let mut durable =
+        request.durable.filter(|_| request.baton.hold == Hold::Nothing && !request.must_commit);
     loop {
         let is_fresh = held.is_none();
         let status = match request.baton.hold {
@@ -201,7 +228,12 @@ pub fn run(
                 connection.context().begin_request();
                 connection
             }
-            None => sql::connect(&ticket.shared, &request.baton.settings, may_share, spare.take())?,
+            None => crate::state::connect(
+                &ticket.shared,
+                &request.baton.settings,
+                may_share,
+                spare.take(),
+            )?,
         };
         connection.context().sandbox.may_have_added_to_schema &= !connection.is_autocommit();
         connection.context().sandbox.is_only_copy = !is_fresh;
@@ -209,8 +241,10 @@ pub fn run(
         holds.iter().try_for_each(|holds| connection.context().trail.check(&suspect, holds))?;
         connection.context().view.caller_is_read_only = request.caller.read_only;
         connection.context().view.is_unclaimed = request.is_unclaimed;
+        connection.context().view.is_unhurried = request.is_unhurried;
         connection.context().view.waiter = ticket.request.waiter(request);
-        connection.context().view.gives_way_until = gives_way_until;
+        connection.context().view.may_give_way = ways_to_give > 0;
+        connection.context().view.page_waits = page_waits;
         connection.context().view.may_step_aside = may_step_aside;
         if let Some(turn) = turn.take() {
             connection.context().view.give_turn(turn);
@@ -219,7 +253,7 @@ pub fn run(
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         reply.set_finite_floats(request.finite_floats);
-        let keys = ForeignKeys::new(baton.settings.keys_pragma(), request.expects_keys_off);
+        let keys = ForeignKeys::new(baton.settings.keys_pragma(), request);
         let unseen = baton.settings.has(Untold::Rollback);
         let mut runner =
             Runner::new(&connection, status, lost_temp, unseen, is_fresh, &overran, keys);
@@ -228,9 +262,12 @@ pub fn run(
         if request.drops_errors {
             runner.expect_dropped_errors(&request.requests, baton.settings.has(Untold::Error));
         }
+        runner.lost_reader = baton.sequel.reader.filter(|_| status == Status::LostTransaction);
+        (runner.came_provisional, runner.may_reserve) =
+            (baton.sequel.is_provisional, request.gate.is_some());
         (runner.refused, runner.durable) = (refused, durable.take());
         if let (Hold::Connection { stream, .. }, true) = (request.baton.hold, is_fresh) {
-            runner.was_reclaimed = ticket.shared.state.lock().streams.was_reclaimed(stream);
+            runner.was_reclaimed = ticket.shared.state.lock().kept.streams.was_reclaimed(stream);
         }
         let trace = runner.run(&request.requests, &mut baton.stored_sql, &mut reply);
         connection.context().trail.blame_request();
@@ -238,6 +275,8 @@ pub fn run(
             return Ok(None);
         }
         if connection.context().view.gave_way {
+            ways_to_give -= 1;
+            page_waits = connection.context().view.page_waits;
             continue;
         }
         let passed_over = connection.context().view.is_in_the_past();
@@ -246,6 +285,9 @@ pub fn run(
             // All that the run did is gone with its connection, and nobody has seen any of it. The
             // next does it again, but for that statement. A transaction from an earlier request is lost.
             overran.push(trace.place);
+            if request.needs_turn_first() {
+                turn = connection.context().view.seize_turn();
+            }
             continue;
         }
         if let Some(unkept) = trace.unkept {
@@ -257,7 +299,7 @@ pub fn run(
             return finish(ticket, request, connection, trace, baton, reply).map(Some);
         }
         if passed_over {
-            spare = sql::reusable(connection);
+            spare = crate::state::reusable(connection);
         } else {
             // Nothing can overtake a run that has the turn from its start.
             turn = connection.context().view.seize_turn();
@@ -271,28 +313,31 @@ fn finish(
     connection: Connection,
     trace: Trace,
     mut baton: Baton,
-    reply: Reply,
+    mut reply: Reply,
 ) -> Result<Executed, ExecuteError> {
-    vfs::hold_reply(reply.bytes());
-    if let Some(refusal) = vfs::refusal() {
+    fiber::hold_reply(reply.bytes());
+    if let Some(refusal) = fiber::refusal() {
         return Err(refusal.into());
     }
-    if vfs::is_overdrawn() {
+    if fiber::is_overdrawn() {
         let message = sql::out_of_memory(&ticket.shared.engine.limits);
         return Err(BadRequest { code: "OUT_OF_MEMORY", message }.into());
     }
-    if vfs::is_cancelled() {
+    if fiber::is_cancelled() {
         return Err(ExecuteError::Closed);
     }
     let settings = Settings::read(&connection);
     sql::forget_empty_temp(&connection);
     connection.context().view.end_request();
     ticket.commits = connection.context().view.has_commits();
-    let writes = ticket.commits || trace.tried_to_write && !request.is_only_copy;
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());
     }
     let settings = settings.or(Err(ExecuteError::Busy))?;
+    let Review { news: timers, reply: of_timers } =
+        timers::review(&ticket.shared, request, &connection)?;
+    let must_commit = request.must_commit || timers.is_some();
+    let writes = ticket.commits || must_commit || trace.tried_to_write && !request.is_only_copy;
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings
@@ -312,27 +357,45 @@ fn finish(
         _ if trace.status == Status::LostTransaction => Hold::LostTransaction,
         _ => Hold::Nothing,
     };
+    let is_in_transaction = matches!(baton.hold, Hold::Connection { in_transaction: true, .. });
+    let (owes, saw, shown) = judge(request, &connection, trace, writes, &mut baton.sequel);
+    if baton.sequel.is_provisional {
+        reply.add_notice(Notice::Provisional);
+    }
+    let foreign_keys =
+        trace.foreign_keys.news().filter(|_| !request.caller.read_only).map(|news| {
+            let client = baton.sequel.client.or(request.caller.particulars.connection);
+            KeysNews {
+                client: client.map_or_else(|| shared.engine.env.random() as u32 | 1, u32::from),
+                ..news
+            }
+        });
+    baton.sequel.client = (foreign_keys.and_then(|news| NonZeroU32::new(news.client)))
+        .or(baton.sequel.client)
+        .filter(|_| trace.foreign_keys.pragma() == KeysPragma::UnusedOff);
+    baton.sequel.fence = (request.leasing())
+        .filter(|_| is_in_transaction && !broken!(ATransactionForgetsItsFence))
+        .map(|(leasing, grant)| Box::new(leasing.fence(grant)));
     let is_open = trace.status != Status::Closed;
     baton.has_temp_objects = is_open && (trace.lost_temp || keeps_temp(&connection, trace));
     let baton = (is_open || trace.has_untold_error)
         .then(|| shared.engine.baton_key.sign(&shared.name, request.caller, &baton));
+    let has_failed = reply.has_error() && !is_in_transaction;
     // Replies are kept for repeats, so none should carry spare capacity.
-    let reply = Bytes::from(reply.finish(baton.as_deref()).into_boxed_slice());
+    let reply =
+        of_timers.unwrap_or_else(|| reply.finish(baton.as_deref()).into_boxed_slice().into());
     check_reply_size(&connection, reply.len())?;
-    let saw = trace.touched_data.then(|| connection.context().view.seen());
-    let shown = saw.map(|saw| trace.shown.unwrap_or(saw));
 
-    let answer = Answer { reply: reply.clone(), saw, shown };
-    let finished = Finished { connection, ticket, destination, answer, writes };
-    let foreign_keys = trace.foreign_keys.news().filter(|_| !request.caller.read_only);
+    let leaves_writes = is_in_transaction && connection.context().view.came_with_write;
+    let answer = Answer { reply, saw, shown, is_lost: trace.is_lost, owes };
+    let finished = Finished { connection, ticket, destination, answer: answer.clone(), writes };
     let write = if writes || foreign_keys.is_some() {
         Some(Write(Box::new(finished), None))
     } else {
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    let Trace { reads_afresh, tried_to_write, .. } = trace;
-    Ok(Executed { reply, saw, shown, reads_afresh, tried_to_write, write, foreign_keys })
+    Ok(Executed { leaves_writes, has_failed, write, foreign_keys, timers, ..answer.into() })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {
@@ -367,15 +430,15 @@ fn destination(
         let kept_bytes = connection.context().memory_bytes() + reply.bytes();
         let mut kept = kept_before.unwrap_or_else(|| ticket.holder.charge(Use::Writes, 0));
         // Or what has just been allocated would be counted twice.
-        vfs::return_memory();
+        fiber::return_memory();
         if let Err(refusal) = kept.try_resize(kept_bytes) {
-            let _granted = vfs::wait_if_owed(&ticket.holder, refusal)?;
+            let _granted = fiber::wait_if_owed(&ticket.holder, refusal)?;
             kept.resize(kept_bytes);
         }
         connection.context().kept_memory = Some(kept);
         let id = ticket.reserve_stream(connection.context().view.caller_is_read_only)?;
         Ok(Destination::Stream { id, sequence, ended_transaction: trace.ended_transaction })
-    } else if sql::is_shareable(connection) {
+    } else if crate::state::is_shareable(connection) {
         Ok(Destination::Pool)
     } else {
         Ok(Destination::Nowhere)

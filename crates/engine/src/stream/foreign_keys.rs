@@ -6,22 +6,29 @@
 //! - `DROP TABLE` ignores the table's children unless its own stream has said `ON` outside a
 //!   transaction. Migration tools rebuild a table by dropping it.
 //! - An `OFF` outside a transaction is presumably meant for its caller's other streams too. Until the
-//!   caller says `ON`, a statement of its fails if an action would change a row. Such an `OFF` is
+//!   node takes an `ON` for its sequel, a statement of its fails if an action would change a row. Such an `OFF` is
 //!   *unused* until a later request of its stream commits a change, which shows that the client keeps
 //!   its streams. A change in the same request shows nothing: a stock client sends any script so.
 //!   Nor does any change by libSQL's Rust client, which may close its stream after any later statement.
 //!
 //! A request with `PRAGMA roost_self_contained` says that it means its pragmas for no other stream, as
 //! `roost sql --prefix` does. It neither leaves an unused `OFF` nor ends one. One with
-//! `PRAGMA roost_leave_no_off` leaves none, but may end one.
+//! `PRAGMA roost_leave_no_off` leaves none, but may end one. `PRAGMA roost_forget_offs` ends all of its caller's.
 
-use crate::sql::{KeyActions, KeysPragma, Ran};
+use crate::context::{KeyActions, Ran};
+use crate::request::Request;
+use crate::sql::KeysPragma;
 use crate::vfs::Connection;
 
 /// What a request has done to its caller's unused `OFF`s. The fields apply in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeysNews {
-    /// That ends them all.
+    /// Names the client's connection, or the one that the stream's unused `OFF` came by. It is drawn at
+    /// random if the connection is not known, and is never zero.
+    pub client: u32,
+    /// It has dropped or altered a table while keys were taken to be off, or has failed behind its `OFF`.
+    pub migrates: bool,
+    pub forgets_all: bool,
     pub said_on: bool,
     /// The stream came with an unused `OFF`, and has now committed a change, or taken that `OFF` back.
     pub used_off: bool,
@@ -36,13 +43,15 @@ pub struct ForeignKeys {
     pragma: KeysPragma,
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
+    expects_a_migration: bool,
     is_self_contained: bool,
     leaves_no_off: bool,
     news: KeysNews,
 }
 
 impl ForeignKeys {
-    pub fn new(pragma: KeysPragma, caller_expects_off: bool) -> Self {
+    pub fn new(pragma: KeysPragma, request: &Request) -> Self {
+        let caller_expects_off = request.expects_keys_off;
         let pragma = match pragma {
             // The caller has said ON on another stream.
             KeysPragma::UnusedOff if !caller_expects_off => KeysPragma::Off,
@@ -51,6 +60,7 @@ impl ForeignKeys {
         Self {
             pragma,
             caller_expects_off,
+            expects_a_migration: request.expects_a_migration,
             is_self_contained: false,
             leaves_no_off: false,
             news: KeysNews::default(),
@@ -79,6 +89,11 @@ impl ForeignKeys {
         self.news.abandoned_off = self.news.left_off;
     }
 
+    /// A script that has failed will not reach its `ON`, which its client may then send by itself.
+    pub fn handle_failure(&mut self) {
+        self.news.migrates |= self.news.left_off;
+    }
+
     /// The client is closing the stream, and will go on with another as if it were the same. An `OFF`
     /// that it had sent by itself was meant for more than the write that happened to share its stream.
     pub fn handle_next_stream(&mut self) {
@@ -89,10 +104,17 @@ impl ForeignKeys {
     pub fn handle_success(&mut self, connection: &Connection, ran: Ran, uses_off: bool) {
         self.is_self_contained |= ran.usage.says_self_contained;
         self.leaves_no_off |= ran.usage.says_leave_no_off;
+        self.news.migrates |= (ran.usage.alters_a_table || ran.usage.drops_a_table)
+            && (self.expects_a_migration || self.news.left_off);
+        if ran.usage.says_forget_offs {
+            (self.news.forgets_all, self.caller_expects_off) = (true, false);
+        }
         match (ran.usage.foreign_keys, self.pragma) {
             (Some(true), _) if connection.is_autocommit() => {
                 (self.pragma, self.caller_expects_off) = (KeysPragma::On, false);
-                self.news = KeysNews { said_on: true, ..KeysNews::default() };
+                let KeysNews { migrates, forgets_all, .. } = self.news;
+                self.news =
+                    KeysNews { said_on: true, migrates, forgets_all, ..KeysNews::default() };
             }
             // SQLite ignores it in a transaction, so it takes back only an OFF that was ignored too.
             // Drizzle's migrations say ON after their first rebuild of a table, and go on to the next.

@@ -10,8 +10,9 @@
 
 use roost_hrana::{Place, StreamState, Unkept};
 
+use crate::context::{Kind, Ran, SavepointOp, Setting};
 use crate::pages::ChangeCounter;
-use crate::sql::{self, Kind, Ran, SavepointOp, Setting};
+use crate::sql;
 use crate::vfs::{Connection, SqliteError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use roost_protocol::scheduler::memory::{Holder, Use};
+use roost_memory::{Holder, Use};
 
-use super::baton::{Hold, StreamId, invalid_baton};
-use super::table::{Answer, Found, Held, Latest, RequestId};
-use crate::database::{Shared, State};
+use crate::error::ExecuteError;
+use crate::request::baton::{Hold, StreamId, invalid_baton};
+use crate::request::{Request, RequestId};
+use crate::state::streams::{Answer, Found, Held, Latest};
+use crate::state::{Kept, Shared, State};
 use crate::vfs::Connection;
-use crate::{ExecuteError, Request};
 
 pub enum Admitted {
     Repeat(Answer),
@@ -46,7 +47,7 @@ impl Ticket {
         request: &Request,
         key: u128,
     ) -> Result<Admitted, ExecuteError> {
-        let id = RequestId { key, body_hash: request.body_hash };
+        let id = request.id(key);
         let stream = match request.baton.hold {
             Hold::Connection { epoch, stream, .. } if epoch == shared.epoch => Some(stream),
             // We have been replaced, and cannot know that the transaction is lost: it may have committed.
@@ -62,12 +63,14 @@ impl Ticket {
             let found = match &mut *shared.state.lock() {
                 State { closed: true, .. } => return Err(ExecuteError::Closed),
                 // A baton's signature says so too, but whoever has read the bucket can make one.
-                State { streams, .. }
+                State { kept: Kept { streams, .. }, .. }
                     if stream.is_some_and(|it| streams.is_held_for_another(it, caller)) =>
                 {
                     return Err(invalid_baton().into());
                 }
-                State { streams, .. } => streams.admit(id, position, now, &shared.engine.limits)?,
+                State { kept: Kept { streams, .. }, .. } => {
+                    streams.admit(id, position, now, &shared.engine.limits)?
+                }
             };
             match found {
                 Found::Answered(answer) => return Ok(Admitted::Repeat(answer)),
@@ -101,7 +104,7 @@ impl Ticket {
         }
         let (engine, tenant) = (&self.shared.engine, &self.holder.account().tenant);
         let ended =
-            self.shared.state.lock().streams.make_room(tenant, read_only, &engine.limits)?;
+            self.shared.state.lock().kept.streams.make_room(tenant, read_only, &engine.limits)?;
         drop(ended);
         Ok(StreamId(engine.env.random()))
     }
@@ -116,16 +119,23 @@ impl Ticket {
         destination: Destination,
     ) -> Option<Connection> {
         self.settled = true;
-        state.streams.land(self.request, Some(&answer));
+        state.kept.streams.land(self.request, Some(&answer));
         let engine = &self.shared.engine;
         let now = engine.env.now();
-        let before = self.resumed.and_then(|id| state.streams.remove(id));
+        let before = self.resumed.and_then(|id| state.kept.streams.remove(id));
         let ended_transaction = before.as_ref().is_some_and(|it| it.transaction_began.is_some())
             && !matches!(destination, Destination::Stream { ended_transaction: false, .. });
-        let latest =
-            Latest { request: self.request, answer, ended: now, ended_transaction, withheld: 0 };
+        let latest = Latest {
+            request: self.request,
+            answer,
+            ended: now,
+            ended_transaction,
+            withheld: 0,
+            was_sent: false,
+        };
 
         if let Destination::Stream { id, sequence, ended_transaction } = destination {
+            let excused_until = before.as_ref().map_or(now, |it| it.excused_until);
             let (opened_by, began) = match before {
                 Some(before) => {
                     (before.opened_by, before.transaction_began.filter(|_| !ended_transaction))
@@ -145,20 +155,21 @@ impl Ticket {
                 is_read_only,
                 connection,
                 latest,
+                excused_until,
                 snapshot,
             };
-            state.streams.hold(id, held);
+            state.kept.streams.hold(id, held);
             return None;
         }
         if let Some(before) = before.filter(|_| self.commits) {
-            state.streams.note_commit(before.opened_by, now);
+            state.kept.streams.note_commit(before.opened_by, now);
         }
         if let Some(id) = self.resumed {
-            state.streams.remember(id, latest, &self.holder);
+            state.kept.streams.remember(id, latest, &self.holder);
         }
         let is_current = connection.context().is_current(&state.history);
         match destination {
-            Destination::Pool if is_current => state.pool.put(connection, &self.holder, now),
+            Destination::Pool if is_current => state.kept.pool.put(connection, &self.holder, now),
             _ => Some(connection),
         }
     }
@@ -167,7 +178,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         if !self.settled {
-            let streams = &mut self.shared.state.lock().streams;
+            let streams = &mut self.shared.state.lock().kept.streams;
             self.resumed.and_then(|id| streams.remove(id));
             streams.land(self.request, None);
         }

@@ -8,13 +8,13 @@ use std::{mem, ptr};
 use roost_format::PAGE_BYTES;
 use rusqlite::ffi::{self, SQLITE_OK};
 
-use super::arena::Arena;
-use super::crash::{self, Noted};
 use super::file::{File, VFS_NAME};
 use super::hooks;
 use super::statement::StatementCache;
-use crate::Limits;
-use crate::sql::{ChangeCounts, Context};
+use crate::context::{ChangeCounts, Context};
+use crate::fiber::arena::Arena;
+use crate::fiber::crash::{self, Noted};
+use crate::limits::Limits;
 
 /// LIKE and GLOB recurse at each wildcard, and SQLite's own limit would let them overflow a fiber's stack.
 const MAX_PATTERN_BYTES: usize = 4096;

@@ -1,5 +1,5 @@
 //! Stand-ins for the bugs in SQLite that nobody knows yet, with which to test quarantine. Only the
-//! feature `deliberate-crashes` compiles this; docs/guarantees.md lists them for those who use it.
+//! feature `deliberate-crashes` compiles this; docs/developing.md lists them for those who use it.
 
 use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::hint::black_box;

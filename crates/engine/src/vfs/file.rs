@@ -7,9 +7,9 @@ use std::{mem, ptr, slice};
 use roost_format::{PAGE_BYTES, PageNo};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
 
-use super::fiber;
+use crate::context::Context;
+use crate::fiber;
 use crate::pages::{Refusal, View};
-use crate::sql::Context;
 
 pub const VFS_NAME: &CStr = c"roost";
 /// The start of 1970 as a Julian day, in milliseconds.
@@ -179,13 +179,20 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
 }
 
 unsafe extern "C" fn file_control(file: *mut sqlite3_file, op: c_int, _: *mut c_void) -> c_int {
-    // Sent after a commit's last write and its truncation, and never after a rollback.
-    if op != ffi::SQLITE_FCNTL_COMMIT_PHASETWO {
+    let step = |view: &mut View| match op {
+        // Sent after a commit's last write, while it can still fail.
+        ffi::SQLITE_FCNTL_SYNC => result_code(Some(view.check_commit_size())),
+        // Sent after its truncation too, and never after a rollback.
+        _ => {
+            view.commit();
+            SQLITE_OK
+        }
+    };
+    if op != ffi::SQLITE_FCNTL_SYNC && op != ffi::SQLITE_FCNTL_COMMIT_PHASETWO {
         return ffi::SQLITE_NOTFOUND;
     }
     // SAFETY: SQLite passes an open file.
-    unsafe { with_view(file, View::commit) };
-    SQLITE_OK
+    unsafe { with_view(file, step) }.unwrap_or(SQLITE_OK)
 }
 
 unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, out: *mut c_int) -> c_int {

@@ -3,13 +3,43 @@
 //! Being built in, they cost a connection no memory, and every connection of the process has them.
 //! None of the calls here reaches a counted loop, so a [guard](super::guard) never jumps over a Rust frame.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::{ptr, slice};
 
 use roost_hrana::ValueRef;
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use crate::functions::{Fault, Function, Output};
+pub struct Function {
+    pub name: &'static CStr,
+    /// -1 for any number of arguments.
+    pub arity: c_int,
+    pub compute: Compute,
+}
+
+pub type Compute = fn(&Call<'_>) -> Result<Output, Fault>;
+
+pub enum Output {
+    Null,
+    Integer(i64),
+    /// SQLite makes a NaN a NULL.
+    Float(f64),
+    Text(String),
+    Blob(Vec<u8>),
+}
+
+pub enum Fault {
+    /// What is wrong with the arguments.
+    Invalid(String),
+    NoMemory,
+    /// The statement has run out of time, or its request has ended.
+    Stopped,
+}
+
+impl<Why: Into<String>> From<Why> for Fault {
+    fn from(why: Why) -> Self {
+        Self::Invalid(why.into())
+    }
+}
 
 /// One call of a function.
 pub struct Call<'a> {
@@ -77,8 +107,8 @@ impl Call<'_> {
     }
 }
 
-pub(super) fn install() {
-    for function in crate::functions::all() {
+pub(super) fn install(builtins: impl Iterator<Item = &'static Function>) {
+    for function in builtins {
         let (name, data) = (function.name.as_ptr(), ptr::from_ref(function).cast_mut().cast());
         // SAFETY: the name and the data are static, and `call` reads the data as what it is.
         let added = unsafe { roost_sqlite::sqlite3_add_builtin(name, function.arity, data, call) };

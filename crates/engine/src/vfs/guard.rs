@@ -6,7 +6,7 @@
 //!
 //! The jump passes only frames of C, since it is made after the handler has returned and none of our
 //! other callbacks reaches a counted loop. Those frames own nothing but memory, which belongs to the
-//! connection's [arena](super::arena). The connection's view is failed, so nothing that it wrote is
+//! connection's [arena](crate::fiber::arena). The connection's view is failed, so nothing that it wrote is
 //! published and it is dropped. Until then it compiles, runs and finalizes nothing more.
 
 use std::ffi::c_int;
@@ -15,7 +15,8 @@ use std::ptr;
 use roost_sqlite::{Guard, SQLITE_ABANDONED};
 use rusqlite::ffi;
 
-use super::{Connection, fiber};
+use super::Connection;
+use crate::fiber;
 
 pub fn install() {
     extern "C" fn current() -> *mut Guard {

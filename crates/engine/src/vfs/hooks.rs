@@ -1,5 +1,5 @@
 //! What SQLite calls back, other than its file: the authorizer, the busy and progress handlers, the
-//! commit and rollback hooks, and our SQL functions.
+//! commit, rollback and update hooks, and our SQL functions.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
@@ -11,7 +11,8 @@ use roost_sqlite::{
 };
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 
-use crate::sql::{Action, Context, Kind, Leaves, Pace, SavepointOp, Verdict};
+use crate::context::{Action, Context, Kind, Leaves, Pace, SavepointOp, Verdict, is_timers};
+use crate::fiber;
 
 pub const VECTOR_MODULE: &CStr = c"vec0";
 /// For a callback that is given the connection, and needs its context too.
@@ -30,9 +31,10 @@ const ADDITIONS: [c_int; 6] = [
 type Function = unsafe extern "C" fn(*mut sqlite3_context, c_int, *mut *mut sqlite3_value);
 
 /// The last two replace built-in functions, which would draw on the process's randomness.
-const FUNCTIONS: [(&CStr, c_int, Function); 4] = [
+const FUNCTIONS: [(&CStr, c_int, Function); 5] = [
     (c"roost_epoch", 0, roost_epoch),
     (c"roost_owner", 0, roost_owner),
+    (c"roost_lease", 1, roost_lease),
     (c"random", 0, random),
     (c"randomblob", 1, random_blob),
 ];
@@ -51,6 +53,7 @@ pub unsafe fn install(db: *mut ffi::sqlite3, context: *const RefCell<Context>) -
         ffi::sqlite3_progress_handler(db, Pace::STEPS_PER_TICK, Some(progress), data);
         ffi::sqlite3_commit_hook(db, Some(refuse_commit), data);
         ffi::sqlite3_rollback_hook(db, Some(note_rollback), db.cast());
+        ffi::sqlite3_update_hook(db, Some(note_row), data);
         let attached = ffi::sqlite3_set_clientdata(db, CONTEXT_KEY.as_ptr(), data, None);
         let results = FUNCTIONS.map(|(name, arity, function)| {
             let (name, function) = (name.as_ptr(), Some(function));
@@ -99,7 +102,7 @@ unsafe extern "C" fn authorize(
     schema: *const c_char,
     view_or_trigger: *const c_char,
 ) -> c_int {
-    if super::is_cancelled() {
+    if fiber::is_cancelled() {
         return ffi::SQLITE_DENY;
     }
     if code == SQLITE_NAMES_OPTIMIZER {
@@ -153,7 +156,7 @@ unsafe extern "C" fn authorize(
     let is_vectors =
         |module: &str| module.as_bytes().eq_ignore_ascii_case(VECTOR_MODULE.to_bytes());
     if code == ffi::SQLITE_CREATE_VTABLE && second.as_deref().is_some_and(is_vectors) {
-        super::allow_overdraft();
+        fiber::allow_overdraft();
     }
     let is_search =
         |module: &str| ["fts3", "fts4", "fts5"].iter().any(|it| module.eq_ignore_ascii_case(it));
@@ -224,6 +227,21 @@ unsafe extern "C" fn refuse_commit(data: *mut c_void) -> c_int {
     c_int::from(unsafe { with_context(data, |context| context.transaction.is_rolled_back()) })
 }
 
+unsafe extern "C" fn note_row(
+    data: *mut c_void,
+    code: c_int,
+    schema: *const c_char,
+    table: *const c_char,
+    rowid: i64,
+) {
+    // SAFETY: both names are strings that last for this call, and SQLite passes back the data that it was given.
+    unsafe {
+        if code != ffi::SQLITE_DELETE && is_timers(CStr::from_ptr(schema), CStr::from_ptr(table)) {
+            with_context(data, |context| context.sandbox.timer_writes.handle_row(rowid));
+        }
+    }
+}
+
 unsafe extern "C" fn note_rollback(db: *mut c_void) {
     let db = db.cast::<ffi::sqlite3>();
     // SAFETY: the hook's data is its connection, whose statements are live, and which has its context.
@@ -233,7 +251,10 @@ unsafe extern "C" fn note_rollback(db: *mut c_void) {
         let running = statements.filter(|&statement| ffi::sqlite3_stmt_busy(statement) != 0);
         let is_nested = running.count() > 1;
         let data = ffi::sqlite3_get_clientdata(db, CONTEXT_KEY.as_ptr());
-        with_context(data, |context| context.transaction.note_rollback(is_nested));
+        with_context(data, |context| {
+            context.transaction.note_rollback(is_nested);
+            context.sandbox.timer_writes.handle_rollback();
+        });
     }
 }
 
@@ -298,6 +319,31 @@ unsafe extern "C" fn roost_owner(call: *mut sqlite3_context, _: c_int, _: *mut *
             let (text, len) = (name.as_ptr().cast(), name.len() as c_int);
             ffi::sqlite3_result_text(call, text, len, ffi::SQLITE_TRANSIENT());
         });
+    }
+}
+
+unsafe extern "C" fn roost_lease(
+    call: *mut sqlite3_context,
+    _: c_int,
+    args: *mut *mut sqlite3_value,
+) {
+    // SAFETY: SQLite passes the call in progress with its one argument, whose text lasts for the call.
+    // The call's data is the context, and the result is static.
+    unsafe {
+        if ffi::sqlite3_value_type(*args) != ffi::SQLITE_TEXT {
+            let message = c"roost_lease: a lease's name is text";
+            return ffi::sqlite3_result_error(call, message.as_ptr(), -1);
+        }
+        let text = ffi::sqlite3_value_text(*args);
+        if text.is_null() {
+            return ffi::sqlite3_result_error_nomem(call);
+        }
+        let name = slice::from_raw_parts(text, ffi::sqlite3_value_bytes(*args) as usize);
+        let data = ffi::sqlite3_user_data(call);
+        if let Ok(state) = with_context(data, |context| context.view.lease_state(name)) {
+            let (text, len) = (state.as_str().as_ptr().cast(), state.as_str().len() as c_int);
+            ffi::sqlite3_result_text(call, text, len, ffi::SQLITE_STATIC());
+        }
     }
 }
 

@@ -9,8 +9,9 @@ use std::{ptr, slice};
 use rusqlite::ffi::{self, SQLITE_OK, sqlite3_file, sqlite3_vfs};
 
 use super::{Connection, SqliteError, file};
-use crate::sql::Context;
-use crate::{Limits, Spool};
+use crate::context::Context;
+use crate::limits::Limits;
+use crate::outside::Spool;
 
 const INPUT: &CStr = c"input";
 /// What `VACUUM INTO` calls the second spool.

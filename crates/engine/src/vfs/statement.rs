@@ -1,19 +1,26 @@
 //! Compiled statements, and the few that a connection keeps.
 
 use std::ffi::{CStr, c_char, c_int};
+use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::slice;
 
+use roost_format::PAGE_BYTES;
 use roost_hrana::{Column, Value, ValueRef};
 use rusqlite::ffi;
 
 use super::{Connection, SqliteError};
-use crate::blame::Reach;
-use crate::sql::{Kind, Pace};
+use crate::context::Kind;
+use crate::fiber::prefetch::{prefetch, prefetch_range};
+use crate::fiber::{self, Reach};
 
 const MAX_CACHED: usize = 32;
 /// A longer text probably has its values written into it, and will not come again.
 const MAX_CACHED_SQL_BYTES: usize = 2048;
+/// More than a small statement has. Those of a large one are few beside its work.
+const PREFETCHED_BLOCKS: usize = 32;
+/// About as many as a database's usual transactions have between them.
+const PREFETCHED_STATEMENTS: usize = 8;
 
 /// The most recently used is last.
 pub(super) type StatementCache = Vec<(Box<str>, Compiled)>;
@@ -24,6 +31,8 @@ pub(super) struct Compiled {
     /// The integer that is bound to each parameter, if one is. SQLite compiles a statement again
     /// whenever an argument that it planned by is bound, as in `LIMIT ?`, even to the same value.
     integers: Vec<Option<i64>>,
+    /// Where SQLite put it when it was first compiled. They are only prefetched, and may have been freed.
+    blocks: Box<[Range<usize>]>,
     is_large: bool,
     is_ascii: bool,
     kind: Kind,
@@ -43,7 +52,17 @@ impl Connection {
         let mut cache = self.statements.borrow_mut();
         let index = cache.iter().rposition(|(text, _)| **text == *sql)?;
         let (text, compiled) = cache.remove(index);
+        compiled.blocks.iter().cloned().for_each(prefetch_range);
         Some(Statement { connection: self, compiled: Some(compiled), cache_as: Some(text) })
+    }
+
+    /// What [`Self::cached`] reads, for the statements that were used last.
+    pub fn prefetch_statements(&self) {
+        for (text, compiled) in self.statements.borrow().iter().rev().take(PREFETCHED_STATEMENTS) {
+            prefetch(&**text);
+            prefetch(&*compiled.blocks);
+            prefetch(&*compiled.integers);
+        }
     }
 
     pub fn forget_statements(&self) {
@@ -67,9 +86,13 @@ impl Connection {
         let (start, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).unwrap_or(c_int::MAX));
         let (mut raw, mut tail) = (ptr::null_mut(), start);
         // SAFETY: the text has at least `len` bytes, and the guard and both answers have a place.
-        self.check(self.guarded(|guard| unsafe {
+        let prepare = |guard| unsafe {
             roost_sqlite::sqlite3_guarded_prepare(guard, self.db, start, len, &mut raw, &mut tail)
-        }))?;
+        };
+        let (result, mut blocks) = self.arena.watch(PREFETCHED_BLOCKS, || self.guarded(prepare));
+        self.check(result)?;
+        // The pages that it has read are freed with the request.
+        blocks.retain(|block| block.len() <= PAGE_BYTES);
         let _entered = self.arena.enter();
         let rest = sql.get(tail.addr() - start.addr()..).unwrap_or("");
         let statement = NonNull::new(raw).map(|raw| {
@@ -77,10 +100,11 @@ impl Connection {
             let bytes = unsafe {
                 ffi::sqlite3_stmt_status(raw.as_ptr(), ffi::SQLITE_STMTSTATUS_MEMUSED, 0)
             };
-            let is_large = bytes as usize > Pace::LARGE_BYTES;
+            let is_large = bytes as usize > fiber::heap::LARGE_BYTES;
             let compiled = Compiled {
                 raw,
                 integers: Vec::new(),
+                blocks: blocks.into(),
                 is_large,
                 is_ascii: sql.as_bytes()[..sql.len() - rest.len()].is_ascii(),
                 kind: Kind::Unknown,
@@ -192,6 +216,13 @@ impl Statement<'_> {
             ffi::SQLITE_DONE => Ok(false),
             failure => self.connection.check(failure).map(|()| false),
         }
+    }
+
+    /// Lets a query that has run to its end be bound again.
+    pub fn reset(&mut self) {
+        let _entered = self.connection.arena.enter();
+        // SAFETY: the statement is live.
+        unsafe { ffi::sqlite3_reset(self.raw()) };
     }
 
     /// Makes a statement that is at a row fail. Merely dropping a write there would commit it.

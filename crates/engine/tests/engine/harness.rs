@@ -13,11 +13,10 @@ use roost_engine::{
     BadRequest, Caller, Database, Engine, Environment, ExecuteError, Executed, Limits, PageReader,
     PageSource, Request, SourceError,
 };
-use roost_format::{Changes, DatabaseName, Epoch, Page, PageNo, TxId};
+use roost_format::{Account, Changes, DatabaseName, Epoch, Page, PageNo, TxId};
 use roost_hrana::Endpoint;
+use roost_memory::{Holder, Ledger};
 pub use roost_oracle::outcome;
-use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Holder, Ledger};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -81,6 +80,8 @@ pub enum Access {
     Cached,
     /// Every read is a fetch, which takes [`FETCH_TIME`].
     Slow,
+    /// The same, but a page that has been fetched stays.
+    SlowOnce,
     /// Every read is a fetch, which only yields.
     Yielding,
     Failing,
@@ -90,6 +91,7 @@ pub enum Access {
 pub struct Base {
     pub pages: BTreeMap<PageNo, Page>,
     pub access: Mutex<Access>,
+    pub fetched: Mutex<Vec<PageNo>>,
 }
 
 impl Base {
@@ -100,7 +102,9 @@ impl Base {
 
 impl PageSource for Base {
     fn cached(&self, page: PageNo) -> Option<Page> {
-        (*self.access.lock().unwrap() == Access::Cached).then(|| self.pages[&page].clone())
+        (*self.access.lock().unwrap() == Access::Cached
+            || self.fetched.lock().unwrap().contains(&page))
+        .then(|| self.pages[&page].clone())
     }
 
     fn reader(self: Arc<Self>) -> Box<dyn PageReader> {
@@ -116,9 +120,10 @@ impl PageReader for BaseReader {
         Box::pin(async move {
             match access {
                 Access::Failing => return Err(SourceError::Unavailable("cut off".to_owned())),
-                Access::Slow => tokio::time::sleep(FETCH_TIME).await,
+                Access::Slow | Access::SlowOnce => tokio::time::sleep(FETCH_TIME).await,
                 Access::Cached | Access::Yielding => tokio::task::yield_now().await,
             }
+            self.0.fetched.lock().unwrap().extend((access == Access::SlowOnce).then_some(page));
             Ok(self.0.pages[&page].clone())
         })
     }

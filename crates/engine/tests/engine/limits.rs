@@ -9,6 +9,7 @@ use roost_engine::{ExecuteError, Limits, Offload};
 use serde_json::json;
 
 use crate::harness::{TestDatabase, execute, offload};
+use crate::import::file;
 
 const ENDLESS: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n)";
 
@@ -96,6 +97,35 @@ async fn a_rollback_that_is_itself_too_large_still_undoes_everything() {
     assert_eq!(client.all(&["BEGIN", update, "ROLLBACK"]).await, ["", "SQLITE_FULL", ""]);
     let checks = ["SELECT count(*) FROM t WHERE x = zeroblob(3000)", "PRAGMA integrity_check"];
     assert_eq!(client.all(&checks).await, ["800", "ok"]);
+}
+
+#[tokio::test]
+async fn pages_that_a_commit_cuts_off_do_not_count_towards_its_limit() {
+    let limits = Limits { transaction_bytes: 1 << 20, ..Limits::default() };
+    let fill = format!("{ENDLESS} INSERT INTO t SELECT zeroblob(3000) FROM n LIMIT");
+    let grow = format!("{fill} 1000");
+    let cases: [(_, &[&str], _); 9] = [
+        ("FULL", &["DELETE FROM t WHERE rowid <= 1900"], "100"),
+        ("FULL", &["SAVEPOINT a", "DELETE FROM t WHERE rowid > 100", "RELEASE a"], "100"),
+        ("FULL", &["BEGIN", &grow, "DELETE FROM t WHERE rowid > 2000", "COMMIT"], "2000"),
+        ("FULL", &["BEGIN", "UPDATE t SET x = randomblob(3000)", "DELETE FROM t", "COMMIT"], "0"),
+        ("INCREMENTAL", &["DELETE FROM t WHERE rowid <= 1900", "PRAGMA incremental_vacuum"], "100"),
+        ("NONE", &[&format!("{fill} 200"), "DELETE FROM t WHERE rowid > 100", "VACUUM"], "100"),
+        // What a commit keeps does count.
+        ("FULL", &["DELETE FROM t WHERE rowid <= 1000"], "refused"),
+        ("FULL", &[&grow], "refused"),
+        ("FULL", &["BEGIN", &grow, "COMMIT"], "refused"),
+    ];
+    for (mode, statements, outcome) in cases {
+        let file = file(&format!("PRAGMA auto_vacuum = {mode}; CREATE TABLE t (x); {fill} 2000"));
+        let db = TestDatabase::with_limits(limits.clone()).neighbour_from("vacuumed", &file);
+        let mut client = db.client();
+        let is_refused = client.all(statements).await.iter().any(|it| it == "SQLITE_FULL");
+        assert_eq!(is_refused, outcome == "refused", "{statements:?}");
+        let checks = ["SELECT count(*) FROM t", "PRAGMA integrity_check"];
+        let rows = if is_refused { "2000" } else { outcome };
+        assert_eq!(db.fail_over().client().all(&checks).await, [rows, "ok"]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

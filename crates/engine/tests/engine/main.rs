@@ -22,6 +22,7 @@ mod pages;
 mod passing;
 mod protocol;
 mod regexp;
+mod reliance;
 mod returning;
 mod runaway;
 mod sandbox;

@@ -4,9 +4,9 @@ use std::pin::pin;
 
 use futures::poll;
 use roost_engine::{ExecuteError, Limits};
-use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Cause, Ledger, Use};
-use roost_protocol::scheduler::tuning::memory::largest_bytes;
+use roost_format::Account;
+use roost_memory::tuning::largest_bytes;
+use roost_memory::{Cause, Ledger, Use};
 use serde_json::json;
 
 use crate::harness::{Client, TestDatabase, execute, offload};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_protocol::scheduler::memory::Use;
+use roost_memory::Use;
 use serde_json::json;
 
 use crate::harness::{TestDatabase, execute, outcome};

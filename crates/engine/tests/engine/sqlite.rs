@@ -1154,7 +1154,7 @@ async fn a_search_table_takes_a_small_row_however_large_its_index_is() {
     }
 }
 
-/// As docs/api.md says.
+/// As docs/sql.md says.
 #[tokio::test(start_paused = true)]
 async fn a_search_table_that_cannot_be_merged_can_be_moved_to_fts5() {
     let limits = Limits { transaction_bytes: 3_000_000, ..Limits::default() };

@@ -274,6 +274,24 @@ async fn a_writer_that_keeps_another_waiting_for_too_many_cold_pages_fails_for_g
     db.client().all_ok(&scan).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_database_keeps_up_with_hundreds_of_writers_a_second_that_each_need_a_cold_page() {
+    let db = TestDatabase::with_table().await;
+    let fill = "CREATE TABLE cold AS WITH RECURSIVE c(i) AS (VALUES (1) UNION ALL \
+                SELECT i + 1 FROM c LIMIT 1000) SELECT 0 AS n, zeroblob(3000) AS x FROM c";
+    db.client().all_ok(&[fill]).await;
+    let db = db.fail_over();
+    db.base().set(Access::SlowOnce);
+    let write = async |row: u64| {
+        sleep(Duration::from_millis(3 * row)).await;
+        let began = Instant::now();
+        db.client().all_ok(&[&format!("UPDATE cold SET n = 1 WHERE rowid = {row}")]).await;
+        began.elapsed()
+    };
+    let longest = join_all((1..=1000).map(write)).await.into_iter().max().unwrap();
+    assert!(longest < Duration::from_secs(1), "a writer waited {longest:?}");
+}
+
 /// See journal/bugs/cold_pages_hold_the_turn.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the small write waited")]

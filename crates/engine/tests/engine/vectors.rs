@@ -197,6 +197,29 @@ async fn a_file_of_libsqls_is_imported_without_its_graphs() {
     assert_eq!(client.sql("SELECT group_concat(name) FROM sqlite_schema").await, "t,near");
 }
 
+#[tokio::test]
+async fn a_users_table_with_the_name_of_one_of_libsqls_is_imported() {
+    let cases = [
+        ("(note)", "('mine')"),
+        ("(name, metadata)", "('mine', 1)"),
+        ("(name, metadata, note)", "('near', 1, 2)"),
+        ("(name, metadata)", "('near', 1), ('mine', 2)"),
+    ];
+    for (columns, values) in cases {
+        let mine = file(&format!(
+            "CREATE TABLE t (e F32_BLOB(2)); CREATE INDEX near ON t (e); \
+            CREATE TABLE libsql_vector_meta_shadow {columns}; \
+            INSERT INTO libsql_vector_meta_shadow VALUES {values}; \
+            CREATE TABLE near_shadow (note, data); PRAGMA writable_schema = ON; \
+            UPDATE sqlite_schema SET sql = 'CREATE INDEX near ON t (libsql_vector_idx(e))' WHERE name = 'near'"
+        ));
+        let imported = import(mine).await.unwrap();
+        let mut client = TestDatabase::new().neighbour_from("mine", &imported).client();
+        let names = client.sql("SELECT group_concat(name) FROM sqlite_schema").await;
+        assert_eq!(names, "t,near,libsql_vector_meta_shadow,near_shadow", "{columns}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn distances_are_right_at_any_scale() {
     let mut client = TestDatabase::new().client();

@@ -9,14 +9,15 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CREATION_MARKERS, DATABASES, JUMPS, LAYERS, LOGS, OVERFLOWS, PACKS, ROOTS, TERMS, hash_of,
+    CATALOGUE, CREATION_MARKERS, DATABASES, FORKS, JUMPS, LAYERS, LOGS, OVERFLOWS, PACKS, ROOTS,
+    TERMS, hash_of,
 };
-use crate::{Format, TermId};
+use crate::{DatabaseName, Format, TermId};
 
 /// Their keys go on with the hash of a database's name, and then the name.
-const BY_NAME: [&str; 4] = [DATABASES, CREATION_MARKERS, JUMPS, LAYERS];
-/// Their keys go on with a term's id.
-const BY_TERM: [&str; 4] = [TERMS, LOGS, PACKS, OVERFLOWS];
+const BY_NAME: [&str; 5] = [DATABASES, CREATION_MARKERS, FORKS, JUMPS, LAYERS];
+/// Their keys go on with a term's id, or with the number of a part of the catalogue.
+const BY_NUMBER: [&str; 5] = [TERMS, LOGS, PACKS, OVERFLOWS, CATALOGUE];
 
 /// It is fixed when a fleet is created. No swap spans two keys, so a record can never move.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +32,8 @@ pub enum Layout {
 }
 
 /// The top bits of the hash of a database's name, or of a term's id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
 pub struct Shard(u8);
 
 /// Roughly where a stored key sorts among the fleet's. Keys in one range of the store have adjacent places.
@@ -44,6 +46,20 @@ impl Shard {
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT).map(Self)
+    }
+
+    /// Its place in [`Self::all`].
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// How the first hash or id in it begins.
+    pub fn first_digits(self) -> String {
+        format!("{:02x}", self.0 << (u8::BITS - Self::BITS))
+    }
+
+    pub fn of_name(name: &DatabaseName) -> Self {
+        Self((name.spread() >> (u64::BITS - Self::BITS)) as u8)
     }
 
     pub fn of_term(term: TermId) -> Self {
@@ -81,6 +97,14 @@ impl Shard {
     /// The stored prefix of what this shard has under one of the [`ROOTS`].
     pub fn directory(self, root: &str) -> String {
         format!("{:02x}/{root}", self.0)
+    }
+}
+
+impl TryFrom<u8> for Shard {
+    type Error = &'static str;
+
+    fn try_from(index: u8) -> Result<Self, Self::Error> {
+        (index < Self::COUNT).then_some(Self(index)).ok_or("there is no such shard")
     }
 }
 
@@ -126,7 +150,7 @@ impl Layout {
     pub fn key_of(stored: &str) -> (Cow<'_, str>, Self) {
         let unsharded = || {
             let (root, rest) = split(stored.get(3..)?)?;
-            if BY_TERM.contains(&root) {
+            if BY_NUMBER.contains(&root) {
                 return Some(format!("{root}{rest}"));
             }
             let name = rest.split('/').next()?.to_owned().try_into().ok()?;
@@ -166,7 +190,7 @@ impl Layout {
 
 /// The root of a database's or a term's key, and the rest of it.
 fn split(key: &str) -> Option<(&'static str, &str)> {
-    BY_NAME.into_iter().chain(BY_TERM).find_map(|root| Some((root, key.strip_prefix(root)?)))
+    BY_NAME.into_iter().chain(BY_NUMBER).find_map(|root| Some((root, key.strip_prefix(root)?)))
 }
 
 #[cfg(test)]
@@ -189,6 +213,7 @@ mod tests {
                 keys::set_aside(term, Cell(7), 1),
                 keys::overflow_object(term, 9),
                 keys::member(term),
+                keys::catalogue_head(Shard::of_name(&name)),
             ]
         };
         (0..200).flat_map(of_one).chain([keys::FLEET.into(), keys::rules(1)]).collect()

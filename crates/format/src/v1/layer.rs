@@ -1,7 +1,7 @@
 //! A layer of format 1. Only its head changes in a conversion; the pages after that stay as they are.
 
 use super::{Layout, decode, replies};
-use crate::layer::Entries;
+use crate::earlier::Entries;
 use crate::{Damage, IdempotencyBlock, LayerIndex, LayerRef, PART_BYTES, Stored};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -82,7 +82,7 @@ pub fn segment(bundle: &[u8]) -> Result<Bytes, Damage> {
 /// A pointer must be joined with its overflow objects first. `layout` is that of the database's record.
 pub fn commit(stored: &LogRecord, layout: Layout) -> Result<LogRecord, Damage> {
     let (age, record, changes): (Age, replies::Record, Bytes) = exactly(&stored.plain()?)?;
-    let commit = Commit { age, idempotency_record: record.convert(layout), changes };
+    let commit = Commit::new(age, record.convert(layout), changes);
     if !commit.is_within_bounds() {
         return Err(Damage::Malformed);
     }

@@ -1,7 +1,7 @@
 //! Getting past a cache that ignores `Cache-Control`, by giving each read a URL of its own.
 //!
-//! A store need not accept a parameter that it does not know. So this is done only for a while after
-//! a read has failed its checksum, and a read that is refused is sent again as it was.
+//! A store need not accept a parameter that it does not know. So a read that must succeed gets one only for
+//! a while after another has failed its checksum, and a read that is refused is sent again as it was.
 //! One that merely fails is not, since the cache would then confirm its own bad copy.
 
 use std::sync::Arc;

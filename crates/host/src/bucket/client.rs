@@ -5,7 +5,9 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, S3ConditionalPut};
+use object_store::aws::{
+    AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, S3ConditionalPut,
+};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
@@ -13,6 +15,7 @@ use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 use super::aws_profile::Profile;
 use super::cache_busting::CacheBusting;
 use super::credentials::{Refusals, renewed_in_background};
+use super::express::{self, Sessions};
 use super::location::{Cloud, Location};
 use super::settings::UnsafeDefault;
 use super::signing::Signer;
@@ -23,7 +26,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// S3 closes a connection after about 20 idle seconds, and a write sent just then has no known outcome.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-const MAX_IDLE_CONNECTIONS: usize = 32;
+/// A connection that is closed keeps its port for a minute, and Linux has 28,000 for one address. So a node that
+/// closed the surplus of each burst could not reach the bucket at all after a herd of wakes.
+const MAX_IDLE_CONNECTIONS: usize = 1_024;
 
 /// `N` clients that share their credentials, and no connections.
 ///
@@ -36,16 +41,18 @@ pub(super) fn build<const N: usize>(
     unsafe_default: &Arc<OnceLock<UnsafeDefault>>,
 ) -> Result<[Arc<dyn ObjectStore>; N]> {
     macro_rules! clients {
-        ($builder:expr, $signer:expr) => {{
+        ($builder:expr, $signer:expr, $sessions:expr) => {{
             let builder = $builder;
-            let (plain, refusals) = (builder.clone(), Refusals::default());
+            let (plain, refusals, of_sessions) =
+                (builder.clone(), Refusals::default(), Refusals::default());
             let new_source = move || Ok(plain.clone().build()?.credentials().clone());
             let credentials = renewed_in_background(new_source, refusals.clone())?;
             let signer = $signer(credentials.clone());
             let connector = VettingConnector {
                 cache_busting: cache_busting.clone(),
                 signer,
-                refusals,
+                sessions: $sessions(&builder, credentials.clone(), of_sessions.clone())?,
+                refusals: [refusals, of_sessions],
                 unsafe_default: unsafe_default.clone(),
             };
             let builder = builder.with_credentials(credentials).with_http_connector(connector);
@@ -53,11 +60,36 @@ pub(super) fn build<const N: usize>(
         }};
     }
     let clients: Vec<Arc<dyn ObjectStore>> = match location.cloud {
-        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint)?, Signer::Amazon),
-        Cloud::Google => clients!(google(&location.bucket, endpoint), |_| Signer::Google),
-        Cloud::Azure => clients!(azure(&location.bucket, endpoint), Signer::Azure),
+        Cloud::Amazon => clients!(amazon(&location.bucket, endpoint)?, Signer::Amazon, sessions),
+        Cloud::Google => clients!(google(&location.bucket, endpoint), |_| Signer::Google, none),
+        Cloud::Azure => clients!(azure(&location.bucket, endpoint), Signer::Azure, none),
     };
     Ok(clients.try_into().expect("N were built"))
+}
+
+/// `None` unless it is a directory bucket.
+pub(super) fn sessions(
+    builder: &AmazonS3Builder,
+    identity: AwsCredentialProvider,
+    refusals: Refusals,
+) -> Result<Option<Sessions>> {
+    use AmazonS3ConfigKey::{Bucket, VirtualHostedStyleRequest};
+
+    let bucket = builder.get_config_value(&Bucket).filter(|it| express::zone_of(it).is_some());
+    let Some((bucket, endpoint)) = bucket.zip(endpoint_of(builder)) else { return Ok(None) };
+    let is_in_host =
+        builder.get_config_value(&VirtualHostedStyleRequest).is_some_and(|it| it == "true");
+    let url =
+        format!("{}/{}", endpoint.trim_end_matches('/'), if is_in_host { "" } else { &bucket });
+    Sessions::new((url, region_of(builder)), identity, refusals).map(Some)
+}
+
+fn none<B, C>(_: &B, _: C, _: Refusals) -> Result<Option<Sessions>> {
+    Ok(None)
+}
+
+pub(super) fn region_of(builder: &AmazonS3Builder) -> String {
+    builder.get_config_value(&AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".into())
 }
 
 /// A retry would report a write that had in fact landed as a conflict, and hide that it was in doubt.
@@ -93,6 +125,12 @@ pub(super) fn amazon(bucket: &str, endpoint: Option<&str>) -> Result<AmazonS3Bui
     let profile = Profile::load();
     if let (None, Some(region)) = (builder.get_config_value(&Region), profile.region) {
         builder = builder.with_region(region);
+    }
+    if let Some(zonal) = express::zonal_endpoint(bucket, &region_of(&builder)) {
+        builder = builder.with_s3_express(false).with_skip_signature(true);
+        if endpoint.is_none() {
+            builder = builder.with_endpoint(zonal).with_virtual_hosted_style_request(true);
+        }
     }
     let has_role = env::var_os("AWS_WEB_IDENTITY_TOKEN_FILE").is_some();
     if !has_role && builder.get_config_value(&AccessKeyId).is_none() {

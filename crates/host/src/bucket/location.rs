@@ -32,8 +32,22 @@ impl Location {
     pub fn first_limits(&self) -> (f64, f64) {
         match self.cloud {
             Cloud::Google => (1000.0, 5000.0),
+            Cloud::Amazon if self.only_zone().is_some() => (100_000.0, 200_000.0),
             Cloud::Amazon | Cloud::Azure => (3500.0, 5500.0),
         }
+    }
+
+    /// The availability zone that has all its data, if it is a bucket of S3 Express.
+    pub fn only_zone(&self) -> Option<&str> {
+        super::express::zone_of(&self.bucket).filter(|_| self.cloud == Cloud::Amazon)
+    }
+
+    /// What an operator must know of such a bucket.
+    pub fn warning_of_its_zone(&self) -> Option<String> {
+        self.only_zone().map(|zone| format!(
+            "S3 Express keeps every object in the one zone {zone}. The fleet stops while that zone is down, and \
+             loses all its data if the zone is destroyed. Back it up to a regional bucket"
+        ))
     }
 
     /// Whether one of the two lies within the other, or they are the same.

@@ -5,14 +5,18 @@ mod cache_busting;
 mod client;
 mod copying;
 mod credentials;
+mod express;
 mod location;
 pub mod outcome;
 mod probation;
 pub mod probe;
+mod reply_date;
 pub mod settings;
 mod signing;
+pub mod verdict;
 mod vetting;
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -119,11 +123,10 @@ impl Bucket for CloudBucket {
             }),
         };
         self.handles.within(runtime, async move {
-            match store.put_opts(&path, bytes.into(), mode.into()).await {
-                Ok(put) => {
-                    version(cloud, put.e_tag, put.version).map_or_else(Put::Unknown, Put::Won)
-                }
-                Err(error) => {
+            match reply_date::of(store.put_opts(&path, bytes.into(), mode.into())).await {
+                (Ok(put), date) => version(cloud, put.e_tag, put.version)
+                    .map_or_else(Put::Unknown, |version| Put::Won(version, date)),
+                (Err(error), _) => {
                     verdict(Request::Write, &error).failed_put(&when, vetting::reason(&error))
                 }
             }
@@ -141,22 +144,26 @@ impl Bucket for CloudBucket {
         let (store, prefix) = (self.store(runtime), self.path(prefix));
         let after = after.map(|key| self.path(key));
         let (fleet_prefix_bytes, cloud) = (self.location.prefix.len(), self.location.cloud);
+        let is_ordered = self.lists_in_order();
         self.handles.within(runtime, async move {
             let listing = match &after {
-                Some(after) => store.list_with_offset(Some(&prefix), after),
-                None => store.list(Some(&prefix)),
+                Some(after) if is_ordered => store.list_with_offset(Some(&prefix), after),
+                _ => store.list(Some(&prefix)),
             };
-            let mut listing = listing.inspect(|_| progress.advance(1)).map(|entry| match entry {
-                Ok(meta) if meta.location.prefix_matches(&prefix) => {
-                    Ok(listed(cloud, fleet_prefix_bytes, meta))
-                }
-                Ok(_) => Err(BucketError::Failed("the listing is of another prefix".into())),
-                Err(error) => Err(failure(Request::List, &error)),
-            });
+            let is_later = |meta: &ObjectMeta| is_ordered || Some(&meta.location) > after.as_ref();
+            let listing = listing.inspect(|_| progress.advance(1));
+            let mut listing =
+                listing.try_filter(|it| ready(is_later(it))).map(|entry| match entry {
+                    Ok(meta) if meta.location.prefix_matches(&prefix) => {
+                        Ok(listed(cloud, fleet_prefix_bytes, meta))
+                    }
+                    Ok(_) => Err(BucketError::Failed("the listing is of another prefix".into())),
+                    Err(error) => Err(failure(Request::List, &error)),
+                });
             let by_key = |a: &Listed, b: &Listed| a.key.cmp(&b.key);
             let mut keys: Vec<Listed> = listing.by_ref().take(limit).try_collect().await?;
             // Not every store lists in order, and then the first keys may come anywhere.
-            if keys.len() == limit && !keys.is_sorted_by_key(|it| &it.key) {
+            if keys.len() == limit && !(is_ordered && keys.is_sorted_by_key(|it| &it.key)) {
                 while let Some(key) = listing.try_next().await? {
                     keys.push(key);
                     if keys.len() / 2 == limit {
@@ -196,8 +203,41 @@ impl Bucket for CloudBucket {
         })
     }
 
+    fn has_version(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        expected: &Version,
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
+        let (store, path, cloud) = (self.store(runtime), self.path(key), self.location.cloud);
+        let expected = expected.clone();
+        let mut options = GetOptions {
+            // S3 gives a 304 far sooner than it does a byte, and names the version in it.
+            if_none_match: (cloud == Cloud::Amazon).then(|| expected.0.clone()),
+            range: Some(GetRange::Bounded(0..1)),
+            ..GetOptions::default()
+        };
+        options.extensions.insert(vetting::OfAVersion);
+        self.handles.within(runtime, async move {
+            match store.get_opts(&path, options).await {
+                Ok(found) => {
+                    let ObjectMeta { e_tag, version: generation, .. } = found.meta.clone();
+                    // A body that is left unread would end the connection.
+                    _ = found.bytes().await;
+                    Ok(version(cloud, e_tag, generation)? == expected)
+                }
+                Err(error) if vetting::is_unchanged(&error) => Ok(true),
+                Err(error) => Err(failure(Request::Read, &error)),
+            }
+        })
+    }
+
     fn counts_listings_as_reads(&self) -> bool {
         self.location.cloud == Cloud::Google
+    }
+
+    fn lists_in_order(&self) -> bool {
+        self.location.only_zone().is_none()
     }
 
     fn may_drop_final_dots(&self) -> bool {

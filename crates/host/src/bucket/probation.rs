@@ -14,6 +14,7 @@ use tokio::sync::SetOnce;
 
 use super::CloudBucket;
 use super::probe::{ProbeError, probe};
+use super::verdict;
 
 pub struct OnProbation {
     bucket: Arc<CloudBucket>,
@@ -28,10 +29,13 @@ impl OnProbation {
     /// Writes wait until this has succeeded. A store that loses data with its defaults passes only if the operator
     /// says that it `is_configured` otherwise. The probe's own replies show the store, so none passes unrecognised.
     pub async fn probe(&self, is_configured: bool) -> Result<(), ProbeError> {
-        probe(self.bucket.clone()).await?;
+        let (probed, found) =
+            tokio::join!(probe(self.bucket.clone()), verdict::read(&*self.bucket));
+        probed?;
         if let Some(default) = self.bucket.unsafe_default().filter(|_| !is_configured) {
             return Err(ProbeError::UnsafeByDefault(default));
         }
+        verdict::require_pass(&*self.bucket, found?).await?;
         self.passed.set(()).ok();
         Ok(())
     }
@@ -90,8 +94,21 @@ impl Bucket for OnProbation {
         self.once_passed(self.bucket.copy(runtime, from, version, to))
     }
 
+    fn has_version(
+        &self,
+        runtime: Runtime,
+        key: &str,
+        version: &Version,
+    ) -> BoxFuture<'static, Result<bool, BucketError>> {
+        self.bucket.has_version(runtime, key, version)
+    }
+
     fn counts_listings_as_reads(&self) -> bool {
         self.bucket.counts_listings_as_reads()
+    }
+
+    fn lists_in_order(&self) -> bool {
+        self.bucket.lists_in_order()
     }
 
     fn may_drop_final_dots(&self) -> bool {

@@ -21,6 +21,8 @@ const RACERS: &[usize] = &[0; 3];
 /// How long one request may go on failing. It outlasts the stalls that a fleet is meant to ride out.
 const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
+/// For one of several racers that share a narrow link.
+const SLOWEST_BYTES_PER_S: f64 = 100e3;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// A key that is written too often is free again within a second.
@@ -37,6 +39,11 @@ pub enum ProbeError {
     SeveralWinners(&'static str),
     #[error("it let no writer {0}, so it does not support conditional writes")]
     NoWinner(&'static str),
+    #[error(
+        "it has let several large conditional writes win one race. Once the store is mended, delete {} and start again",
+        super::verdict::KEY
+    )]
+    FailedBefore,
     #[error("it keeps failing: {0}")]
     Unusable(BucketError),
     #[error("{}. No request shows whether that has been done; if it has, pass --store-is-configured", .0.detail)]
@@ -120,13 +127,14 @@ async fn write_unless_busy(
 ) -> Result<Option<Version>, ProbeError> {
     let attempt = || async {
         match bucket.put(Runtime::Log, key, bytes.clone(), when.clone()).await {
-            Put::Won(version) => Ok(Some(version)),
+            Put::Won(version, _) => Ok(Some(version)),
             Put::Lost => Ok(None),
             Put::TryAgain(BucketError::KeyThrottled) if may_drop_out => Ok(None),
             Put::TryAgain(error) | Put::Unknown(error) => Err(error),
         }
     };
-    persist(attempt).await
+    persist_allowing(Duration::from_secs_f64(bytes.len() as f64 / SLOWEST_BYTES_PER_S), attempt)
+        .await
 }
 
 /// Sends a request again, when it fails or is slow, until it gets a definite answer.
@@ -134,8 +142,19 @@ pub async fn persist<T, F>(request: impl Fn() -> F) -> Result<T, ProbeError>
 where
     F: Future<Output = Result<T, BucketError>>,
 {
-    let mut patience = PATIENCE;
-    let (mut limit, mut pause, mut failures) = (FIRST_TIMEOUT, FIRST_PAUSE, 0);
+    persist_allowing(Duration::ZERO, request).await
+}
+
+/// The same, for a request whose bytes may need `transfer`. On a narrow link an early copy only slows the first.
+async fn persist_allowing<T, F>(
+    transfer: Duration,
+    request: impl Fn() -> F,
+) -> Result<T, ProbeError>
+where
+    F: Future<Output = Result<T, BucketError>>,
+{
+    let mut patience = PATIENCE + transfer;
+    let (mut limit, mut pause, mut failures) = (FIRST_TIMEOUT + transfer, FIRST_PAUSE, 0);
     loop {
         let sent = Instant::now();
         let answer = timeout(limit, request()).await;

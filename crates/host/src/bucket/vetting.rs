@@ -8,11 +8,10 @@ use std::iter;
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
-use http::header::CACHE_CONTROL;
-use http::{HeaderValue, Method};
+use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
+use http::{HeaderValue, Method, StatusCode};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use object_store::{ClientOptions, RetryError};
 use roost_node::world::BucketError;
@@ -20,6 +19,7 @@ use roost_node::world::BucketError;
 use super::cache_busting::{CacheBusting, with_a_new_url};
 use super::copying::{is_copy, with_its_condition};
 use super::credentials::{NoCredentials, Refusals};
+use super::express::{self, Sessions};
 use super::outcome::{Origin, Reply, Request, Verdict};
 use super::settings::UnsafeDefault;
 use super::signing::Signer;
@@ -42,18 +42,33 @@ pub(super) fn vet_success(request: Request, status: u16, body: &[u8]) -> Result<
     Err(NotTheStore { status, start })
 }
 
+/// Marks a read that asks only for an object's version.
+#[derive(Clone, Debug)]
+pub(super) struct OfAVersion;
+
+/// The reply to such a read is a 304 that names the version which was asked about.
+#[derive(Debug, thiserror::Error)]
+#[error("the object is unchanged")]
+struct Unchanged;
+
+pub(super) fn is_unchanged(error: &object_store::Error) -> bool {
+    find::<Unchanged>(error).is_some()
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct VettingConnector {
     pub cache_busting: CacheBusting,
     pub signer: Signer,
-    pub refusals: Refusals,
+    pub sessions: Option<Sessions>,
+    /// Of the identity, and of the session.
+    pub refusals: [Refusals; 2],
     /// Set by the first reply that shows the store to have one.
     pub unsafe_default: Arc<OnceLock<UnsafeDefault>>,
 }
 
 impl HttpConnector for VettingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let inner = ReqwestConnector::default().connect(options)?;
+        let inner = express::connect(self.sessions.as_ref(), options)?;
         Ok(HttpClient::new(VettingClient { inner, connector: self.clone() }))
     }
 }
@@ -76,7 +91,23 @@ impl VettingClient {
         if let Some(found) = UnsafeDefault::of(&uri, response.headers()) {
             self.connector.unsafe_default.get_or_init(|| found);
         }
-        self.connector.refusals.note(response.status());
+        self.connector.refusals.iter().for_each(|it| it.note(response.status()));
+        super::reply_date::note(response.headers());
+        Ok(response)
+    }
+
+    /// No checksum would show a cache's answer to be stale, so this read is never sent by its usual URL.
+    async fn ask_for_a_version(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let unsigned = std::io::Error::other("the read cannot be given a URL of its own");
+        let unseen = with_a_new_url(&request, &self.connector.signer).await;
+        let unseen = unseen.ok_or_else(|| HttpError::new(HttpErrorKind::Unknown, unsigned))?;
+        let response = self.send(unseen).await?;
+        let named = response.headers().get(ETAG);
+        if response.status() == StatusCode::NOT_MODIFIED
+            && named.is_some_and(|named| request.headers().get(IF_NONE_MATCH) == Some(named))
+        {
+            return Err(HttpError::new(HttpErrorKind::Unknown, Unchanged));
+        }
         Ok(response)
     }
 }
@@ -84,6 +115,9 @@ impl VettingClient {
 #[async_trait]
 impl HttpService for VettingClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.extensions().get::<OfAVersion>().is_some() {
+            return self.ask_for_a_version(request).await;
+        }
         let (kind, VettingConnector { cache_busting, signer, .. }) =
             (kind_of(&request), &self.connector);
         if kind == Request::Read

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use roost_node::world::{CallError, Registry};
+use roost_node::world::CallError;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
@@ -33,31 +33,9 @@ pub async fn dial(address: &str, source: IpAddr, key: &PeerKey) -> Result<PeerSt
         Err(error) if is_refusal(&error) => return Err(CallError::Refused),
         Err(error) => return Err(not_sent(error)),
     };
-    let stream = match greet(socket, key, End::Caller).await {
-        Err(error) if is_refusal(&error) => return Err(CallError::Refused),
-        greeted => greeted.map_err(not_sent)?,
-    };
-    if let Some(registry) = key.unproven(&stream)
-        && !registry.finds_earlier_build(None).await
-    {
-        return Err(not_sent(no_proof()));
-    }
-    Ok(stream)
-}
-
-pub fn no_proof() -> io::Error {
-    frame::garbage("a peer has no key of its own, and the fleet has no node of an earlier build")
-}
-
-/// Returns when a connection with an [unproven](PeerKey::unproven) peer must end. With `None` it never does.
-pub async fn until_proof_is_due(unproven: Option<&dyn Registry>) -> io::Error {
-    let Some(registry) = unproven else { return std::future::pending().await };
-    loop {
-        tokio::time::sleep(HELLO_TIMEOUT).await;
-        if !registry.has_earlier_builds() {
-            return no_proof();
-        }
-    }
+    greet(socket, key, End::Caller)
+        .await
+        .map_err(|error| if is_refusal(&error) { CallError::Refused } else { not_sent(error) })
 }
 
 /// A name counts as refusing only if all of its addresses do.

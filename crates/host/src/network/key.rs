@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
-use roost_node::world::Registry;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -28,6 +27,7 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::frame::garbage;
 use super::proof::{PROTOCOL, Prover};
 
 /// Left to itself, rustls asks the kernel for 4 KiB at a time.
@@ -89,18 +89,13 @@ impl PeerKey {
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), prover })
     }
 
-    /// Does nothing if the other end has no proof to give. That leaves it [`Self::unproven`].
+    /// Fails if this end has a key of its own, and the other does not prove one.
     pub(super) async fn exchange_proofs(&self, stream: &mut PeerStream) -> io::Result<()> {
-        match &self.prover {
-            Some(prover) if self.unproven(stream).is_none() => prover.exchange(stream).await,
-            _ => Ok(()),
+        let Some(prover) = &self.prover else { return Ok(()) };
+        if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
+            return Err(garbage("a peer has no key of its own"));
         }
-    }
-
-    /// If the other end has shown only the shared key: the registry, which says for how long that will do.
-    pub(super) fn unproven(&self, stream: &PeerStream) -> Option<Arc<dyn Registry>> {
-        let has_proof = stream.get_ref().1.alpn_protocol() == Some(PROTOCOL);
-        self.prover.as_ref().filter(|_| !has_proof).map(|prover| prover.registry.clone())
+        prover.exchange(stream).await
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<PeerStream> {

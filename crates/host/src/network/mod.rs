@@ -138,11 +138,7 @@ async fn connect(
     peers.lock().insert(address.clone(), Peer::Connected(connection.clone()));
     report.send(Ok(connection.clone())).ok();
 
-    let unproven = key.unproven(&stream);
-    let reason = tokio::select! {
-        reason = connection.run(stream) => reason,
-        reason = dial::until_proof_is_due(unproven.as_deref()) => reason,
-    };
+    let reason = connection.run(stream).await;
     tracing::debug!(address, %reason, "the connection to a peer ended");
     peers.lock().remove(&address);
     connection.close();

@@ -16,7 +16,7 @@ use tokio_rustls::TlsStream;
 use super::frame::garbage;
 use super::key::PeerStream;
 
-/// The TLS application protocol (ALPN) by which both ends agree to send proofs. Earlier builds name none.
+/// The TLS application protocol (ALPN) by which both ends agree to send proofs.
 pub const PROTOCOL: &[u8] = b"roost-proof-1";
 /// Sent by a process whose key is not yet registered.
 const NO_ENTRY: KeyEntry = [0; 16];
@@ -25,7 +25,7 @@ const SIGNATURE_BYTES: usize = 64;
 /// One process's own key pair. The private half is never stored.
 pub struct Prover {
     pair: Ed25519KeyPair,
-    pub registry: Arc<dyn Registry>,
+    registry: Arc<dyn Registry>,
 }
 
 impl Prover {

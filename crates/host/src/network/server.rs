@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use roost_node::world::{HangUp, Line, Registry};
+use roost_node::long_wait;
+use roost_node::world::{HangUp, Line};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::dial::{End, greet, no_proof, until_proof_is_due};
+use super::dial::{End, greet};
 use super::frame::{CallId, Kind, garbage};
 use super::inbox::{Inbox, Received};
 use super::key::PeerKey;
@@ -122,13 +123,11 @@ where
             _ = pushed_out => return Err(garbage("it did not prove itself in time")),
             greeted = greet(socket, &self.key, End::Callee) => greeted?,
         };
-        let unproven = self.key.unproven(&stream);
         let (reader, writer) = tokio::io::split(stream);
         let caller = Arc::new(Caller::default());
         self.enlist(&caller);
         let ended = tokio::select! {
-            ended = self.receive(Inbox::new(reader), &caller, unproven.as_deref()) => ended,
-            reason = until_proof_is_due(unproven.as_deref()) => Err(reason),
+            ended = self.receive(Inbox::new(reader), &caller) => ended,
             ended = caller.outbox.flush(writer) => ended,
         };
         caller.outbox.close();
@@ -142,34 +141,9 @@ where
         callers.push(Arc::downgrade(caller));
     }
 
-    async fn receive(
-        &self,
-        mut inbox: Inbox,
-        caller: &Arc<Caller>,
-        unproven: Option<&dyn Registry>,
-    ) -> io::Result<Infallible> {
-        let mut has_looked = false;
+    async fn receive(&self, mut inbox: Inbox, caller: &Arc<Caller>) -> io::Result<Infallible> {
         loop {
-            let received = inbox.next().await?;
-            // A node of an earlier build that wants to join is not yet a member. Only its message says who it is.
-            if let Some(registry) = unproven.filter(|registry| !registry.has_earlier_builds()) {
-                let (id, message) = match &received {
-                    Received::Message(id, message) => (id, message),
-                    Received::HungUp(_) | Received::Ping => continue,
-                    _ => return Err(no_proof()),
-                };
-                if std::mem::replace(&mut has_looked, true)
-                    || !registry.finds_earlier_build(Some(message.clone())).await
-                {
-                    // The connection lasts until its proof is due, since a joiner's ping may be behind other calls.
-                    let answer = registry.answer_without_proof(message);
-                    if answer.is_none_or(|answer| caller.outbox.send(*id, answer).is_err()) {
-                        signal(&caller.outbox, Kind::Abandoned, *id);
-                    }
-                    continue;
-                }
-            }
-            match received {
+            match inbox.next().await? {
                 Received::Message(id, message) => self.dispatch(id, message, caller),
                 Received::HungUp(id) => drop(caller.lines.lock().remove(&id)),
                 Received::Ping => signal(&caller.outbox, Kind::Pong, CallId::default()),
@@ -188,8 +162,7 @@ where
         };
         let (line, hang_up) = Line::open();
         caller.lines.lock().insert(id, line);
-        let (reply, caller) = ((self.answer)(message, hang_up), caller.clone());
-        // An `async` block would have room for the answer's future twice.
+        let (reply, caller) = (long_wait((self.answer)(message, hang_up)), caller.clone());
         tokio::spawn(reply.map(move |reply| {
             caller.lines.lock().remove(&id);
             if caller.outbox.send(id, reply).is_err() {

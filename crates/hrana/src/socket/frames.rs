@@ -106,6 +106,15 @@ struct Header {
     missing_bytes: usize,
 }
 
+/// A word at a time, which compiles to vector instructions.
+fn unmask(bytes: &mut [u8], mask: [u8; 4]) {
+    let (words, rest) = bytes.as_chunks_mut();
+    for word in words {
+        *word = (u32::from_ne_bytes(*word) ^ u32::from_ne_bytes(mask)).to_ne_bytes();
+    }
+    rest.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+}
+
 impl Decoder {
     /// Of a message that has begun and not ended.
     pub fn partial_bytes(&self) -> Option<usize> {
@@ -130,8 +139,9 @@ impl Decoder {
                 _ => &mut self.control,
             };
             let masked = input.split_off(..header.missing_bytes.min(input.len())).expect("no more");
-            let mask = header.mask;
-            payload.extend(masked.iter().enumerate().map(|(at, byte)| byte ^ mask[at % 4]));
+            payload.extend_from_slice(masked);
+            let start = payload.len() - masked.len();
+            unmask(&mut payload[start..], header.mask);
             header.mask.rotate_left(masked.len() % 4);
             header.missing_bytes -= masked.len();
             match self.header.take_if(|header| header.missing_bytes == 0) {

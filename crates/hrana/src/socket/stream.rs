@@ -72,6 +72,8 @@ pub struct Stream {
     baton: Option<String>,
     /// The owner keeps a connection for it, with a transaction or TEMP objects.
     holds: bool,
+    /// Its client was last told of a [provisional](Notice::Provisional) transaction, whose end must succeed.
+    is_provisional: bool,
     /// It runs no more SQL. Were it to go on after a call that failed or was halted, the statements
     /// that the client had sent behind a BEGIN would each commit by themselves.
     is_broken: bool,
@@ -218,7 +220,10 @@ impl Stream {
                 }
                 // Most streams end here, with no word to the owner.
                 Job::Close => {
-                    answers.plain(request, "close_stream");
+                    match self.is_provisional {
+                        true => answers.refuse(request, &lost()),
+                        false => answers.plain(request, "close_stream"),
+                    }
                     return Progress::Closed;
                 }
             }
@@ -334,6 +339,7 @@ impl Stream {
             let head_bytes = reply.iter().position(|&byte| byte == b'\n')? + 1;
             let Reply { baton, notice, unkept, .. } =
                 serde_json::from_slice(&reply[..head_bytes]).ok()?;
+            self.is_provisional = notice == Some(Notice::Provisional);
             let lines = match self.must_retract(running, unkept) {
                 Some(Unkept { state, place, .. }) => {
                     retract::cursor(&reply, place.step, &state.dropped())
@@ -345,7 +351,13 @@ impl Stream {
             return Some((baton, notice));
         }
         let Reply { baton, notice, unkept, results } = serde_json::from_slice(&reply).ok()?;
-        let results = results.get(..running.requests.len())?.iter();
+        let (results, close) = results.split_at_checked(running.requests.len())?;
+        self.is_provisional = match notice {
+            Some(Notice::Provisional) => true,
+            Some(Notice::Halted) => self.is_provisional,
+            _ => self.is_provisional && close.iter().any(|it| it.error.is_some()),
+        };
+        let results = results.iter();
         let results = results.map(|result| result.response.map(Ok).or(result.error.map(Err)));
         let results = results.collect::<Option<Vec<_>>>()?;
         let is_abandoned = self.is_broken;
@@ -451,6 +463,13 @@ fn broken() -> Refusal {
     let message = "an earlier request on this stream went unanswered or was refused, which ended \
         the stream and any open transaction; this one was not executed, so send it on a new stream";
     Refusal::new("STREAM_CLOSED", message)
+}
+
+fn lost() -> Refusal {
+    Refusal::new(
+        "TRANSACTION_LOST",
+        "the stream is closed, but what its transaction showed may not stand",
+    )
 }
 
 pub fn no_cursor() -> Refusal {

@@ -170,10 +170,7 @@ impl Pin {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     /// A record travels without its life, so its history comes beside it.
-    Snapshot(
-        Box<DatabaseRecord>,
-        #[serde(deserialize_with = "roost_format::appended")] Box<History>,
-    ),
+    Snapshot(Box<DatabaseRecord>, Box<History>),
     Ready(Pin),
     Done,
     Missing,
@@ -185,4 +182,6 @@ pub(crate) enum Answer {
     Restored(TxId),
     /// `None` if the database is better copied.
     Lent(Option<Box<Contents>>),
+    /// As `Snapshot`, for a database of format 5 that has these.
+    DisputedSnapshot(Box<DatabaseRecord>, Box<History>, Box<roost_format::Disputes>),
 }

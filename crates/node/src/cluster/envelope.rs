@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_format::{Member, Slot, TermId};
+use roost_format::{Member, TermId};
 use roost_protocol::vetting::Standing;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -154,34 +154,6 @@ pub(super) fn report_disowning(cluster: &Cluster, term: TermId) {
              nothing passes between them, and its term will be sealed here only"
         );
     }
-}
-
-/// The term that an envelope claims to be from.
-pub(super) fn sender_of(envelope: &Bytes) -> Option<TermId> {
-    decode(envelope).map(|envelope: Envelope| envelope.from)
-}
-
-/// If the sender asks to have a ping relayed to itself, as a joiner does, the reply that says that this worked.
-/// The sender is not trusted, so nothing is relayed, and the reply tells nothing of this node.
-pub(super) fn echo_of_a_joiners_ping(envelope: &Bytes) -> Option<Bytes> {
-    let Envelope { from, message: Message::Relay { envelope, .. }, .. } = decode(envelope)? else {
-        return None;
-    };
-    let Envelope { to, message: Message::Ping { .. }, .. } = decode(&envelope)? else {
-        return None;
-    };
-    let pong = Bytes::from(Reply::of(&Pong {
-        term: None,
-        has_read_lease: false,
-        landed_to: Slot(0),
-        throttled: false,
-        waits_for_room: false,
-        gave_up: None,
-        placement_revision: 0,
-        offer: None,
-        padding: Bytes::new(),
-    }));
-    (to == from).then(|| Reply::of(&Ok::<_, CallError>(pong)).into())
 }
 
 /// Returns the envelope if its message may be acted on, and otherwise the reply that refuses it.

@@ -10,22 +10,28 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use roost_format::TermId;
 use roost_protocol::suspicion::WATCHERS;
+use tokio::sync::OnceCell;
 
 use super::Cluster;
 use super::roster::Peer;
+use crate::runtime::tasks::until;
 use crate::world::Runtime;
 
 /// Fewer are read sooner than their watchers could find them.
 pub(super) const LEAST_TERMS: usize = 96;
 /// If a tenth of the terms are alive, it finds one of them nineteen times in twenty.
 pub(super) const SAMPLE: usize = 24;
+/// By then their sealers have announced them, or a peer has been asked.
+const HEARD_OF_WITHIN: Duration = Duration::from_secs(7);
 
 #[derive(Default)]
-pub(super) struct FormerTerms(Mutex<BTreeSet<TermId>>);
+pub(super) struct FormerTerms(Mutex<BTreeSet<TermId>>, OnceCell<()>);
 
 impl FormerTerms {
     pub fn add(&self, terms: Vec<TermId>) {
@@ -38,6 +44,23 @@ impl FormerTerms {
 
     pub fn clear(&self) {
         self.0.lock().clear();
+    }
+}
+
+impl Cluster {
+    /// Returns once the roster has every former term whose record can be read.
+    pub async fn until_former_terms_are_known(&self) {
+        let FormerTerms(terms, are_known) = &self.former;
+        let learn = async || {
+            let mut unknown = terms.lock().clone();
+            let hear = until(&self.roster.changed, || {
+                unknown.retain(|&term| self.roster.record(term).is_none());
+                unknown.is_empty().then_some(())
+            });
+            self.tasks.within(HEARD_OF_WITHIN, hear).await;
+            join_all(Vec::from_iter(unknown.into_iter().map(|term| self.read_term(term)))).await;
+        };
+        are_known.get_or_init(|| Box::pin(learn())).await;
     }
 }
 

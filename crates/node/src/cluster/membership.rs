@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, join3};
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use roost_format::keys::{Layout, Shard};
-use roost_format::{Member, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Member, Slot, Stored, TermId, TermRecord, TermState, keys};
+use roost_protocol::log::fillable;
 
 use super::envelope::ask;
 use super::identity::list_members;
 use super::messages::{Message, TermSummary};
+use super::placeholders::NewTerm;
 use super::probe::ping;
 use super::{Cluster, former, peer_keys};
 use crate::runtime::purpose::Purpose;
@@ -21,13 +22,11 @@ use crate::world::{CallError, Condition, Version};
 
 /// Changes are announced. The listing is for when an announcement was missed.
 const LIST_EVERY: Duration = Duration::from_secs(5);
-/// See [`draw_term`].
-const TERMS_DRAWN: usize = 4;
 /// No more records than this are read without first asking peers, which costs up to two more round trips.
 const READ_UNAIDED: usize = 32;
 /// Each takes a connection to the bucket, and a whole fleet may be starting.
 const READS_AT_ONCE: usize = 16;
-/// Some of those that are drawn may be dead, or of an earlier build.
+/// Some of those that are drawn may be dead.
 const INFORMANTS: usize = 4;
 /// An informant first looks the joiner up in the bucket.
 const INFORMANT_LIMIT: Duration = Duration::from_secs(1);
@@ -60,6 +59,7 @@ pub(crate) async fn first_refresh(cluster: &Arc<Cluster>) {
 
 async fn learn_members(cluster: &Arc<Cluster>, is_first: bool) -> Vec<TermId> {
     let listed = list_members(cluster).await;
+    cluster.roster.note_listed(&listed);
     // These have been swept.
     let unconfirmed = cluster.roster.unconfirmed_seals().into_iter();
     unconfirmed.filter(|term| !listed.contains(term)).for_each(|term| cluster.roster.forget(term));
@@ -188,26 +188,40 @@ pub(crate) async fn mark_member(cluster: &Cluster, term: TermId) {
 pub(crate) struct Reserved {
     pub record: TermRecord,
     pub version: Version,
+    /// The version of what each of the first cells of its ring holds.
+    pub placeholders: Vec<Version>,
 }
 
 impl Reserved {
-    pub async fn new(cluster: &Cluster) -> Self {
+    /// It tries the `drawn` term first, if there is one.
+    pub async fn new(cluster: &Cluster, mut drawn: Option<NewTerm>) -> Self {
+        let (config, ring) = (&cluster.config, cluster.config.ring);
         loop {
+            let new = match drawn.take() {
+                Some(new) => new,
+                None => NewTerm::draw(cluster).await,
+            };
+            let term = new.id;
             let member = Member {
-                term: draw_term(cluster).await,
-                name: cluster.config.name.clone(),
-                address: cluster.config.address.clone(),
+                term,
+                name: config.name.clone(),
+                address: config.address.clone(),
                 started_ms: cluster.tasks.wall_clock().as_millis() as u64,
             };
-            peer_keys::register(cluster, &member).await;
-            let zone = cluster.config.zone.clone();
-            let record = TermRecord { zone, ..TermRecord::open(member, cluster.config.ring) };
-            let key = keys::term(record.member.term);
+            let filled = join(new.fill(cluster), peer_keys::register(cluster, &member)).await;
+            let (Some(placeholders), ()) = filled else { continue };
+            let slots = (ring.first_slot().0..fillable(ring).end(ring.first_slot()).0).map(Slot);
+            let needless = slots.zip(placeholders.iter().map(|it| it.0.clone())).collect();
+            let empty = placeholders.len() as u64..ring.cells();
+            let unwritten = empty.map(|slot| ring.cell(Slot(slot))).collect();
+            let zone = config.zone.clone();
+            let record = TermRecord { zone, needless, unwritten, ..TermRecord::open(member, ring) };
+            let key = keys::term(term);
             let written =
-                cluster.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent);
-            if let Written::Won(version) = written.await {
-                cluster.identities.adopt(record.member.term);
-                return Self { record, version };
+                cluster.store.write(Purpose::Lease, &key, record.encode(), Condition::Absent).await;
+            if let Written::Won(version) = written {
+                cluster.identities.adopt(term);
+                return Self { record, version, placeholders };
             }
         }
     }
@@ -215,23 +229,6 @@ impl Reserved {
     pub fn member(&self) -> &Member {
         &self.record.member
     }
-}
-
-/// A store cuts its ranges by traffic, so logs that lay together would leave the ranges with uneven parts of
-/// the databases. Of a few ids, this takes the one whose shard is furthest from any member's. If it took the
-/// furthest of all shards, nodes that join at once would all take the same.
-async fn draw_term(cluster: &Cluster) -> TermId {
-    let draw = || TermId(cluster.tasks.random());
-    if cluster.store.layout().await == Layout::KindFirst {
-        return draw();
-    }
-    let members = cluster.store.list_page(Purpose::Lease, keys::MEMBERS, None).await;
-    let taken = Vec::from_iter(
-        members.iter().filter_map(|key| keys::term_of_member(key)).map(Shard::of_term),
-    );
-    let room = |&term: &TermId| taken.iter().map(|it| it.distance(Shard::of_term(term))).min();
-    let drawn = std::iter::repeat_with(draw).take(TERMS_DRAWN.min(taken.len() + 1));
-    drawn.max_by_key(room).expect("one is drawn")
 }
 
 /// That a term is open, or is being sealed, only steers requests, so a peer's word will do. Claims

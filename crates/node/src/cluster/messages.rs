@@ -4,21 +4,25 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_engine::Caller;
+use roost_engine::{Caller, Course, Particulars};
+use roost_format::catalogue::Batch;
+use roost_format::keys::Shard;
 use roost_format::v1::FormerKey;
 use roost_format::{
-    Crash, DatabaseName, DatabaseRecord, Member, PackRef, PartId, PlacementRecord, RequestKey,
-    Ring, Rules, Slot, Stored, Tenant, TermId, TermRecord, TxId,
+    Crash, DatabaseName, DatabaseRecord, Fence, Member, PackRef, PartId, PlacementRecord,
+    RequestKey, Ring, Rules, Sender, Slot, Stored, Tenant, TermId, TermRecord, TokenId, TxId,
 };
 use roost_hrana::Endpoint;
+use roost_protocol::leases::Leasing;
 use roost_protocol::rebalance::Loads;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::cpu::Feedback;
+use roost_protocol::scheduler::tickets::{Entry, News};
+use roost_protocol::sides::Stance;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::admin::{AdminOp, Answer};
-use super::policy::revoking::Revocation;
 use crate::request::{Description, Failure, ReadMode};
 use crate::storage::store::{Excerpt, Parcel, Sprint, TimeLimit};
 use crate::storage::warm::Wanted;
@@ -32,7 +36,6 @@ pub(crate) struct Comparison {
     /// The node's own request got a 503, so none of the peer's that gets one counts as answered.
     pub was_throttled: bool,
     /// How often a request that is overdue may be sent again.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub retries: u32,
 }
 
@@ -41,7 +44,6 @@ pub(crate) struct Comparison {
 pub(crate) struct Finish {
     /// The peer is well, and has finished every sprint.
     pub has_finished: bool,
-    #[serde(deserialize_with = "roost_format::appended")]
     pub took: Duration,
 }
 
@@ -52,7 +54,7 @@ pub(crate) enum Message {
     /// A term's record has changed to this.
     News(Box<TermRecord>),
     /// A sealer has written this pack, and will probably name it. Its head follows, unless that is large.
-    LastPack(PackRef, #[serde(deserialize_with = "roost_format::appended")] Bytes),
+    LastPack(PackRef, Bytes),
     /// The record of this database of yours does not name these layers. Answered with whether you hold it.
     Strays { name: DatabaseName, parts: Vec<PartId> },
     /// Answered with a [`Finish`].
@@ -108,8 +110,31 @@ pub(crate) enum Message {
     Bulletin(Vec<Bytes>),
     /// This fork to a database of yours has not come about. End its epoch, so that it never can.
     Abandoned(roost_format::ForkId),
-    /// An overload has left the requests and accounts with these hashes unanswered here. Their retries may come to you.
+    /// Only the last release sends this, and it is ignored.
     Unanswered(Vec<u64>),
+    /// You [keep](super::vouching) this part of the catalogue. Answered with whether it has these changes now.
+    /// The flag says that a client is waiting for them. Last comes the batch's digest: an epoch that had
+    /// changed on the way would stop its database for good, since entries only rise.
+    Vouch(Shard, Box<Batch>, bool, u64),
+    /// Answered with the time by your wall clock.
+    WallClock,
+    /// Answered with `Option<Calls>`.
+    Tickets(News),
+    /// You [keep](super::indexing) the index. Answered with whether it has this batch now.
+    Index(Bytes),
+    /// The timers of this batch are [near](super::reminders).
+    Remind(Bytes),
+    /// Answered with the databases that are [due](super::agenda).
+    Due(Box<super::agenda::Wanted>),
+    /// I am about to wake this database. Answered with its last epoch in your log, if you still know that.
+    LastEpoch(DatabaseName),
+}
+
+/// An operator is trying to revoke a token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Revocation {
+    pub token: TokenId,
+    pub by: Sender,
 }
 
 /// What a term's record held when it was first written, and whether it has been sealed since.
@@ -144,8 +169,8 @@ pub(crate) struct Pong {
     pub has_read_lease: bool,
     /// Its progress, and where a sealer should begin to look if this is the last answer.
     pub landed_to: Slot,
-    /// Only watchers of earlier builds read this.
-    pub throttled: bool,
+    /// Its link or its threads have lately been full. `aa27ec44` says here whether the bucket throttles it.
+    pub is_strained: bool,
     /// Its log may send nothing, because its ring is full, and what holds it up has just held up a peer too.
     /// The watcher's own segments prove nothing about the pack or renewal that it waits for.
     pub waits_for_room: bool,
@@ -155,6 +180,9 @@ pub(crate) struct Pong {
     /// Its load, if it would take more databases.
     pub offer: Option<Loads>,
     pub padding: Bytes,
+    /// `aa27ec44` leaves it out.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub stance: Stance,
 }
 
 /// A client's request, on its way to the database's owner.
@@ -167,29 +195,46 @@ pub(crate) struct Call {
     /// On the receiver's clock. Nothing of the call is published after it.
     pub deadline: Instant,
     /// An earlier call for the same copy of the request may have applied, unknown to its client.
-    #[serde(deserialize_with = "true_unless_said")]
     pub is_in_doubt: bool,
     /// False if the sender is another node that is serving. Such a node hears of every seal and
     /// sends no call to a term that has one, so the call itself confirms a read.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub needs_confirmation: bool,
     /// Finds the reply to an earlier copy that a fleet of format 1 answered.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub former_key: Option<Box<FormerKey>>,
     /// A description is wanted only once a later transaction is durable, or after some seconds.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub waits_after: Option<Box<TxId>>,
-    /// A sender of an earlier build leaves it out.
-    #[serde(deserialize_with = "roost_format::appended")]
     pub read: Option<ReadMode>,
-}
-
-/// For a field that an older sender leaves out, and whose safe value is true.
-fn true_unless_said<'de, D: Deserializer<'de>>(rest: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(rest).unwrap_or(true))
+    /// Its caller's. `aa27ec44` leaves it out.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub particulars: Particulars,
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub entry: Entry,
+    /// The wait is a tail's. It outlasts the lack of a database, and wants no more than the last durable transaction.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub is_for_a_tail: bool,
 }
 
 impl Call {
+    /// For one that has come from a peer: fills in what has travelled apart, or not at all.
+    pub fn completed(mut self) -> Self {
+        let caller = match &mut self.work {
+            Work::Sql(sql) | Work::Leased(sql, _) => {
+                sql.course = Course::of(&sql.body);
+                &mut sql.caller
+            }
+            Work::Settle(caller, _) => caller,
+            Work::Admin(what) => match &mut **what {
+                AdminOp::Prepare(it) | AdminOp::Replace(it, _) | AdminOp::Refuse(it, _) => {
+                    &mut it.caller
+                }
+                _ => return self,
+            },
+            Work::Describe { .. } => return self,
+        };
+        caller.particulars = self.particulars;
+        self
+    }
+
     /// `default` is the receiver's, and stands for that of a sender which has none.
     pub fn read_mode(&self, default: ReadMode) -> ReadMode {
         let is_strict = matches!(self.work, Work::Sql(Sql { strict: true, .. }));
@@ -205,22 +250,33 @@ impl Call {
 pub(crate) enum Work {
     Sql(Sql),
     Describe {
-        /// It travels as [`Call::waits_after`], where an earlier build ignores it.
+        /// It travels as [`Call::waits_after`].
         #[serde(skip)]
         after: Option<TxId>,
+        /// It travels as [`Call::is_for_a_tail`].
+        #[serde(skip)]
+        is_for_a_tail: bool,
     },
     Admin(Box<AdminOp>),
+    /// An owner that knows no leases cannot decode this, and so cannot run the SQL without its condition.
+    Leased(Sql, Box<Leasing>),
+    Settle(Caller, RequestKey),
 }
 
 impl Work {
+    pub fn sql(&self) -> Option<&Sql> {
+        if let Self::Sql(sql) | Self::Leased(sql, _) = self { Some(sql) } else { None }
+    }
+
     pub fn waits_after(&self) -> Option<TxId> {
-        if let Self::Describe { after } = self { *after } else { None }
+        if let Self::Describe { after, .. } = self { *after } else { None }
     }
 
     /// Whose it is, if it could change anything.
     pub fn caller(&self) -> Option<Caller> {
         match self {
-            Self::Sql(sql) => Some(sql.caller),
+            Self::Sql(sql) | Self::Leased(sql, _) => Some(sql.caller),
+            Self::Settle(caller, _) => Some(*caller),
             Self::Describe { .. } => None,
             Self::Admin(what) => what.caller(),
         }
@@ -236,8 +292,11 @@ pub(crate) struct Sql {
     pub key: RequestKey,
     /// Otherwise the node that took the request made it up.
     pub key_is_clients: bool,
-    /// True unless [`Call::read`] is quick. It is all that an earlier build sends or heeds.
+    /// True unless [`Call::read`] is quick.
     pub strict: bool,
+    /// Of its body. Each node finds it once, as the request arrives.
+    #[serde(skip)]
+    pub course: Course,
 }
 
 /// What the caller takes the node for.
@@ -261,10 +320,13 @@ pub(crate) struct Ending {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    /// With the last transaction that the request made or saw, which an owner of an earlier build leaves out.
+    /// With the last transaction that the request made or saw.
     Reply(
         #[serde(deserialize_with = "shared")] Bytes,
-        #[serde(deserialize_with = "roost_format::appended")] Option<TxId>,
+        Option<TxId>,
+        /// That of the lease which the request took, renewed or released.
+        #[serde(deserialize_with = "roost_format::appended")]
+        Option<Box<Fence>>,
     ),
     Described(Description),
     Admin(Box<Answer>),
@@ -279,7 +341,7 @@ pub(crate) enum Outcome {
     TermOver,
     /// Not executed: its deadline had passed.
     Late,
-    /// Not executed: it waited too long for its turn, and should wait with its sender.
+    /// Not executed: it needs a ticket, or waited too long for its turn, and should wait with its sender.
     SentBack,
 }
 

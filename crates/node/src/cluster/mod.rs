@@ -1,30 +1,32 @@
 //! The other nodes: who they are and how to reach them.
 
 pub(crate) mod admin;
+pub(crate) mod agenda;
 mod carrier;
 pub(crate) mod dialling;
 pub(crate) mod envelope;
 mod former;
 pub(crate) mod founding;
 pub(crate) mod identity;
+pub(crate) mod indexing;
 pub(crate) mod joining;
+pub(crate) mod keepers;
 pub(crate) mod membership;
 pub(crate) mod messages;
 pub(crate) mod news;
-pub(crate) mod operator;
 pub(crate) mod peer_keys;
-mod permits;
+pub(crate) mod placeholders;
 pub(crate) mod placement;
-pub(crate) mod policy;
 pub(crate) mod probe;
+mod reminders;
 pub(crate) mod roster;
-pub(crate) mod secret;
-pub(crate) mod settings;
 pub(crate) mod unlisted;
 pub(crate) mod upgrade;
+pub(crate) mod vouching;
 pub(crate) mod witness;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,8 +34,8 @@ use roost_format::{
     ArchiveId, Damage, Format, SettingsRecord, TermId, TermRecord, Timestamp, keys,
 };
 use roost_protocol::retention::Retention;
+use roost_protocol::sides::{Demand, Stance};
 use roost_protocol::strain::{self, AnswerTimes};
-use roost_protocol::suspicion::Demand;
 use tokio::sync::watch;
 
 use self::dialling::Outbound;
@@ -43,6 +45,7 @@ use self::news::Outbox;
 use self::peer_keys::PeerKeys;
 use self::roster::{NEIGHBOURS, Peer, Roster};
 use self::unlisted::KnownSealed;
+use self::vouching::Vouching;
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::Metrics;
@@ -51,9 +54,6 @@ use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::store::Store;
 use crate::world::{Network, Runtime, Version};
-
-/// Stands in for a retention of zero: see [`Cluster::retain`].
-const UNSETTLED_RETENTION: Retention = Retention(Duration::from_secs(300));
 
 /// This node's view of its fleet, and its means of reaching the others.
 pub(crate) struct Cluster {
@@ -66,9 +66,9 @@ pub(crate) struct Cluster {
     pub identities: Identities,
     pub outbound: Outbound,
     pub demand: Mutex<Demand>,
+    pub has_stated_a_side: AtomicBool,
     /// They are set before the node has a term.
     pub settings: watch::Sender<SettingsRecord>,
-    pub upgrade: settings::Upgrade,
     pub peer_keys: PeerKeys,
     answer_times: Mutex<AnswerTimes>,
     format: Mutex<Format>,
@@ -77,6 +77,12 @@ pub(crate) struct Cluster {
     known_sealed: KnownSealed,
     outbox: Outbox,
     former: FormerTerms,
+    vouching: Vouching,
+    /// When the last read of `fleet` that has been answered was sent.
+    format_as_of: Mutex<crate::world::Instant>,
+    indexing: indexing::Indexing,
+    reminders: reminders::Reminders,
+    pub agenda: agenda::Watches,
 }
 
 impl Cluster {
@@ -91,15 +97,20 @@ impl Cluster {
             identities: Identities::default(),
             outbound: Outbound::default(),
             demand: Mutex::default(),
+            has_stated_a_side: AtomicBool::new(false),
             settings: watch::Sender::default(),
-            upgrade: settings::Upgrade::default(),
             peer_keys: PeerKeys::default(),
             answer_times: Mutex::default(),
-            format: Mutex::new(Format::V2),
+            format: Mutex::new(Format::EARLIEST_SERVED),
             format_read: Default::default(),
             known_sealed: KnownSealed::default(),
             outbox: Outbox::default(),
             former: FormerTerms::default(),
+            vouching: Vouching::default(),
+            format_as_of: Mutex::default(),
+            indexing: Default::default(),
+            reminders: Default::default(),
+            agenda: Default::default(),
         });
         cluster.store.set_witness(witness::peers_of(&cluster));
         cluster.store.set_carrier(carrier::peers_of(&cluster));
@@ -112,40 +123,23 @@ impl Cluster {
     }
 
     pub fn learn_format(&self, seen: Format) {
+        self.store.catalogue.note_format(seen);
         let mut format = self.format.lock();
         *format = seen.max(*format);
     }
 
-    /// The fleet's retention. While it is unsettled it is never zero, since that would clear what history there is.
     pub fn retain(&self) -> Retention {
-        let retain = Retention(self.settings.borrow().retain);
-        if retain.keeps_nothing() && self.is_retention_unsettled() {
-            UNSETTLED_RETENTION
-        } else {
-            retain
-        }
+        Retention(self.settings.borrow().retain)
     }
 
     /// History that ended up to this time may expire, once the store has shown this `date`.
     pub fn horizon(&self, date: Timestamp) -> Timestamp {
-        self.retain().horizon(self.date_for_expiry(date))
+        self.retain().horizon(date)
     }
 
     /// Whether an archive has expired, once the store has shown this `date`.
     pub fn has_expired(&self, archive: &ArchiveId, date: Timestamp) -> bool {
-        self.retain().has_expired(archive, self.date_for_expiry(date))
-    }
-
-    /// History does not age while the retention is unsettled.
-    fn date_for_expiry(&self, date: Timestamp) -> Timestamp {
-        if self.is_retention_unsettled() { Timestamp::UNKNOWN } else { date }
-    }
-
-    /// Nodes of an earlier build do not store their `--retain`, so the longest is known only once they are all upgraded.
-    fn is_retention_unsettled(&self) -> bool {
-        let expects_peers = self.upgrade.expects_peers(&self.tasks);
-        !self.settings.borrow().is_retain_chosen
-            && (expects_peers || self.peer_keys.has_earlier_builds())
+        self.retain().has_expired(archive, date)
     }
 
     /// Reads a term's record into the roster.
@@ -183,6 +177,11 @@ impl Cluster {
         let (view, us) = (self.roster.view(), self.identities.own().unwrap_or(TermId(0)));
         let others = view.following(us).filter(|peer| peer.member.address != self.config.address);
         others.filter(|peer| peer.is_reachable()).take(NEIGHBOURS).cloned().collect()
+    }
+
+    pub fn stance(&self) -> Stance {
+        let has_stated_a_side = self.has_stated_a_side.load(Ordering::Relaxed);
+        Stance::new(*self.demand.lock(), has_stated_a_side, self.tasks.now())
     }
 
     /// How long peers have lately taken to answer a ping. It counts as zero in a small fleet, where one or two

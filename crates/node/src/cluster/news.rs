@@ -26,7 +26,7 @@ use super::envelope::ask;
 use super::messages::{Message, decode, encode};
 use super::roster::Peer;
 use crate::runtime::tasks::unless;
-use crate::world::{CallError, Runtime};
+use crate::world::Runtime;
 
 /// A fleet of up to this many has no heralds.
 const TOLD_DIRECTLY: usize = 32;
@@ -37,7 +37,8 @@ const ROUND: Duration = Duration::from_millis(250);
 /// A herald that has not answered in this time is joined by the next of its arc. The time doubles with each, so
 /// that a fleet which is only slow is not given more to do.
 const FIRST_HERALD_WAIT: Duration = Duration::from_millis(125);
-const HERALDS_TRIED: usize = 5;
+/// With a third of the fleet dead, all of so many are dead in about one arc in 6,500.
+const HERALDS_TRIED: usize = 8;
 /// Once this many are silent together, a zone has probably been lost, and the rest are asked at once. Asked in turn,
 /// four dead heralds in a row would hold their arc's news up for two seconds.
 const SILENT_HERALDS: usize = 2;
@@ -126,7 +127,7 @@ async fn tell_arc(
     join_all(untold.iter().map(|peer| tell(cluster, &peer.member, message))).await;
 }
 
-/// Whom the first herald to answer has reached. One of an earlier build refuses the message.
+/// Whom the first herald to answer has reached.
 async fn ask_heralds(
     cluster: &Arc<Cluster>,
     message: &Message,
@@ -183,17 +184,8 @@ pub(crate) async fn send_bulletins(cluster: Arc<Cluster>) {
 }
 
 async fn deliver(cluster: Arc<Cluster>, to: Arc<Peer>, items: Vec<Item>) {
-    let send = |message: &Message| ask::<()>(&cluster, &to.member, None, message);
-    let delivery = async {
-        let sent = send(&Message::Bulletin(items.iter().map(|it| it.news.clone()).collect())).await;
-        if sent != Err(CallError::NotSent) {
-            return sent;
-        }
-        // An earlier build knows no bulletins.
-        let apart = items.iter().filter_map(|it| Some(send(&read_item(&it.news)?)));
-        join_all(Vec::from_iter(apart)).await.into_iter().collect()
-    };
-    let delivery = unless(to.over.cancelled(), delivery);
+    let bulletin = Message::Bulletin(items.iter().map(|it| it.news.clone()).collect());
+    let delivery = unless(to.over.cancelled(), ask::<()>(&cluster, &to.member, None, &bulletin));
     if cluster.tasks.within(DELIVERY_LIMIT, delivery).await == Some(Some(Ok(()))) {
         items.into_iter().for_each(|item| _ = item.delivered.send(()));
     }

@@ -7,39 +7,24 @@
 //!
 //! A registration is all in an object's name, so one listing fetches a whole fleet's. Those of all members are
 //! fetched ahead of need, so that a node that has lost the bucket can still reach any of its peers.
-//!
-//! **Nodes of an earlier build** have only the secret. It is accepted alone just while the bucket shows such a
-//! node: a term that is open, has no registration, and is either a member or was reserved moments ago. That too
-//! takes a write, so a reader can neither open this way in nor keep it open. It shuts [`LINGER`] after the last
-//! such term is sealed, and opens again if an operator goes back to the earlier build.
-//!
-//! Such a node may have reserved its term long ago, and it becomes a member only once peers pass its ping back to
-//! it. So that one message is [answered](echo_of_a_joiners_ping) while the way is shut. The node then writes
-//! its mark as a member, which a reader cannot.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::join;
 use parking_lot::Mutex;
-use roost_format::{Member, TermId, TermRecord, TermState, keys};
+use roost_format::{Member, TermId, keys};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::Cluster;
-use super::envelope::{echo_of_a_joiners_ping, report_disowning, sender_of};
+use super::envelope::report_disowning;
 use super::identity::report_stranger;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::until;
 use crate::world::{BoxFuture, Condition, Instant, KeyEntry, PublicKey, Registry, Runtime};
 
 const WHY: Purpose<'static> = Purpose::Lease;
-/// A node goes on forwarding requests after it has sealed its term, and exits within this time.
-const LINGER: Duration = Duration::from_secs(25);
-/// A term that never joins stays open for ever, so it counts only for this long after it was reserved.
-const JOINS_WITHIN: Duration = Duration::from_secs(300);
 const SURVEY_EVERY: Duration = Duration::from_secs(5);
 /// The least time between two surveys, however fast the members change.
 const SURVEY_GAP: Duration = Duration::from_millis(250);
@@ -74,8 +59,6 @@ struct Known {
     own_entry: Option<Entry>,
     /// The name of each registration that has been seen in the bucket.
     registered: BTreeMap<TermId, String>,
-    /// When a node of an earlier build was last seen, unless that is too long ago to count.
-    earlier_build: Option<Instant>,
     stranger_reported: Option<Instant>,
 }
 
@@ -111,10 +94,6 @@ impl OwnKeys {
 }
 
 impl PeerKeys {
-    pub fn has_earlier_builds(&self) -> bool {
-        self.known.lock().earlier_build.is_some()
-    }
-
     /// Until then, every peer refuses this node just as an address does where nothing listens.
     pub(super) async fn until_registered(&self) {
         if self.own.get().is_some() {
@@ -149,7 +128,7 @@ pub(crate) fn secure_network(cluster: &Arc<Cluster>, shared: [u8; 32]) {
     cluster.network.set_key(&shared);
 }
 
-/// It must end before the term's record is written, or the term would pass for an earlier build's.
+/// It must end before the term's record is written, or a peer that finds the term could not reach its holder.
 pub(super) async fn register(cluster: &Cluster, &Member { term, started_ms, .. }: &Member) {
     let Some(own) = cluster.peer_keys.own.get() else { return };
     let entry = Entry { term, started_ms };
@@ -160,7 +139,7 @@ pub(super) async fn register(cluster: &Cluster, &Member { term, started_ms, .. }
 }
 
 /// Writes this node's registration again if something has removed it. Its peers remember it, but a node that
-/// starts later would refuse this one, and would take it for a reason to accept the secret alone.
+/// starts later would refuse this one.
 async fn stay_registered(cluster: Arc<Cluster>) {
     let Cluster { tasks, store, peer_keys, .. } = &*cluster;
     loop {
@@ -183,7 +162,7 @@ fn unexplained(cluster: &Cluster) -> Vec<TermId> {
     open.filter(|term| !known.registered.contains_key(term)).collect()
 }
 
-/// Fetches the members' registrations, and notes whether any member has none. Once it has them all, it
+/// Fetches the members' registrations. Once it has them all, it
 /// makes no request.
 async fn keep_surveying(cluster: Arc<Cluster>) {
     let (Cluster { tasks, store, roster, peer_keys, .. }, mut seen) = (&*cluster, Vec::new());
@@ -193,42 +172,19 @@ async fn keep_surveying(cluster: Arc<Cluster>) {
             seen = unexplained(&cluster);
             peer_keys.learn(store.list_page(WHY, keys::PEERS, None).await);
         }
-        let began = tasks.now();
         for term in unexplained(&cluster) {
-            if is_of_earlier_build(&cluster, term).await {
-                break;
-            }
-        }
-        if peer_keys.known.lock().earlier_build.take_if(|last| *last + LINGER <= began).is_some() {
-            tracing::info!(
-                "no node of an earlier build is left, so every peer must prove a key of its own"
-            );
+            fetch_registration(&cluster, term).await;
         }
         tasks.sleep(SURVEY_GAP).await;
     }
 }
 
-/// Goes only by what the bucket holds, since the word of a peer with no key is what is in doubt.
-async fn is_of_earlier_build(cluster: &Cluster, term: TermId) -> bool {
-    let Cluster { tasks, store, peer_keys, .. } = cluster;
-    let Ok(Some((record, _))) = store.read::<TermRecord>(WHY, &keys::term(term)).await else {
-        return false;
-    };
-    let (prefix, mark) = (keys::peer_keys(term, record.member.started_ms), keys::member(term));
-    let (registered, mark) =
-        join(store.list_page(WHY, &prefix, None), store.get(WHY, &mark, None)).await;
-    let age = tasks.wall_clock().abs_diff(Duration::from_millis(record.member.started_ms));
-    let is_alive = record.state == TermState::Open && (mark.is_some() || age < JOINS_WITHIN);
-    let is_earlier = is_alive && registered.is_empty();
-    if is_earlier && peer_keys.known.lock().earlier_build.replace(tasks.now()).is_none() {
-        tracing::warn!(
-            node = record.member.name,
-            "a node of an earlier build is in the fleet; until it has gone, whoever can read the \
-             bucket and reach the peer port can pass for a node"
-        );
+/// For a member whose registration was not on the first page of the listing.
+async fn fetch_registration(Cluster { store, peer_keys, roster, .. }: &Cluster, term: TermId) {
+    if let Some(peer) = roster.peer(term) {
+        let prefix = keys::peer_keys(term, peer.member.started_ms);
+        peer_keys.learn(store.list_page(WHY, &prefix, None).await);
     }
-    peer_keys.learn(registered);
-    is_earlier
 }
 
 async fn look_up(cluster: Arc<Cluster>, term: TermId, name: String, is_one_of_many: bool) -> bool {
@@ -292,29 +248,5 @@ impl Registry for InBucket {
             cluster.peer_keys.disowned.notify_one();
             report_disowning(&cluster, Entry::from(entry).term);
         }
-    }
-
-    fn has_earlier_builds(&self) -> bool {
-        self.cluster.upgrade().is_some_and(|cluster| cluster.peer_keys.has_earlier_builds())
-    }
-
-    fn finds_earlier_build(&self, message: Option<Bytes>) -> BoxFuture<'static, bool> {
-        let this = self.clone();
-        let found = async move {
-            let cluster = this.cluster.upgrade()?;
-            let is_found = || cluster.peer_keys.has_earlier_builds().then_some(());
-            if is_found().is_none()
-                && let Some(term) = message.and_then(|message| sender_of(&message))
-            {
-                let cluster = cluster.clone();
-                this.detached(async move { is_of_earlier_build(&cluster, term).await }).await;
-            }
-            cluster.tasks.within(SURVEY_LIMIT, until(&cluster.peer_keys.changed, is_found)).await
-        };
-        Box::pin(found.map(|found| found.is_some()))
-    }
-
-    fn answer_without_proof(&self, message: &Bytes) -> Option<Bytes> {
-        echo_of_a_joiners_ping(message)
     }
 }

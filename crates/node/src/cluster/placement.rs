@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{Damage, Format, PlacementRecord, Stored, keys};
+use roost_format::{Damage, PlacementRecord, Stored, keys};
 use roost_protocol::placement::seating::{Seating, seat};
 
 use super::Cluster;
@@ -57,9 +57,6 @@ pub(crate) async fn keep_seats(cluster: Arc<Cluster>) {
     let (mut seating, mut last_seated) = (Seating::default(), None);
     loop {
         cluster.tasks.sleep(REVIEW_SEATS_EVERY).await;
-        if cluster.format() < Format::V4 {
-            continue;
-        }
         let (view, record) = (cluster.roster.view(), cluster.roster.placement());
         let present = view.peers.iter().map(|peer| (peer.member.name.clone(), peer.zone.clone()));
         let first = view.ring.iter().find(|peer| peer.is_reachable());

@@ -20,7 +20,7 @@ use crate::world::{CallError, Runtime};
 
 /// How long a direct answer may take before others are asked to try too.
 pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
-const LIMIT: Duration = Duration::from_millis(500);
+pub(crate) const LIMIT: Duration = Duration::from_millis(500);
 const RELAYS_ASKED: usize = 2;
 
 pub(crate) async fn ping(
@@ -53,7 +53,7 @@ pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
 /// Has the watch ask how the peer is, and tries whether a ping as large as the unanswered call reaches it.
 pub(crate) fn note_overdue(cluster: &Arc<Cluster>, peer: &Peer, call_bytes: usize) {
     // Its answers say how it is. In an overload every node would ping every other, and through relays too.
-    if !peer.throttle.is_owner_busy(cluster.tasks.now()) {
+    if !peer.hall.is_owner_busy(cluster.tasks.now()) {
         cluster.roster.suspect(peer);
     }
     let trial = peer.padding.lock().handle_overdue(call_bytes, cluster.tasks.now());
@@ -110,7 +110,7 @@ pub(crate) async fn padded_probe(cluster: &Arc<Cluster>, peer: &Peer, padding: u
     probe
 }
 
-/// A probe that looks for no new route, and leaves no mark on the peer.
+/// A probe that looks for no new route, and does not mark the peer as unreachable.
 pub(crate) async fn sound_out(cluster: &Arc<Cluster>, peer: &Peer, padding: usize) -> Probe {
     let relay = peer.route().relay;
     let pong = padded_ping(cluster, &peer.member, relay.as_deref(), padding);
@@ -119,6 +119,9 @@ pub(crate) async fn sound_out(cluster: &Arc<Cluster>, peer: &Peer, padding: usiz
 }
 
 fn read_pong(peer: &Peer, pong: &Result<Pong, CallError>) -> Probe {
+    if let Ok(pong) = pong {
+        *peer.stance.lock() = pong.stance;
+    }
     match pong {
         Ok(pong) if pong.gave_up == Some(peer.member.term) => Probe::GivenUp,
         Ok(pong) if pong.term != Some(peer.member.term) => Probe::Gone,

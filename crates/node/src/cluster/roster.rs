@@ -14,14 +14,16 @@ use parking_lot::{Mutex, MutexGuard};
 use roost_format::{
     DatabaseName, Member, PlacementRecord, SealNote, Slot, TermId, TermRecord, TermState,
 };
+use roost_protocol::lineage::Lineage;
 use roost_protocol::padding::Padding;
 use roost_protocol::peer_clock::PeerClock;
 use roost_protocol::placement::Placement;
 use roost_protocol::rebalance::Outlook;
+use roost_protocol::sides::Stance;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::runtime::scheduler::Throttle;
+use crate::runtime::scheduler::Hall;
 use crate::world::Instant;
 
 /// Sealed terms that are remembered. A forgotten one costs a read of its record.
@@ -47,13 +49,17 @@ pub(crate) struct Peer {
     pub suspected: AtomicBool,
     /// By the latest probe, directly or through others.
     pub unreachable: AtomicBool,
+    /// It has said that it is about to end its term.
+    pub is_leaving: AtomicBool,
     pub padding: Mutex<Padding>,
     pub clock: Mutex<PeerClock>,
-    pub throttle: Arc<Throttle>,
+    pub hall: Arc<Hall>,
     /// How far its log had come at the last probe or look. The next look begins there.
     pub landed_to: Mutex<Option<Slot>>,
     /// When a message or an answer of its last arrived.
     pub heard_at: Mutex<Option<Instant>>,
+    /// By its answer to the latest probe.
+    pub stance: Mutex<Stance>,
     /// It has answered that this node is a stranger to it.
     foreign: AtomicBool,
     route: Mutex<Route>,
@@ -78,11 +84,13 @@ impl Peer {
             over,
             suspected: AtomicBool::new(false),
             unreachable: AtomicBool::new(false),
+            is_leaving: AtomicBool::new(false),
             padding: Mutex::default(),
             clock: Mutex::default(),
-            throttle: Arc::default(),
+            hall: Arc::default(),
             landed_to: Mutex::default(),
             heard_at: Mutex::default(),
+            stance: Mutex::default(),
             foreign: AtomicBool::new(false),
         }
     }
@@ -132,7 +140,6 @@ impl View {
         peers.dedup_by_key(|&mut peer| &peer.member.name);
         let names: Vec<&str> = peers.iter().map(|peer| &*peer.member.name).collect();
         let placement = Placement::of(&names, &record);
-        peers.iter().for_each(|peer| peer.throttle.note_fleet_size(peers.len()));
         Self { peers: peers.into_iter().cloned().collect(), ring, record, placement }
     }
 
@@ -145,6 +152,11 @@ impl View {
 
     pub fn home(&self, name: &DatabaseName) -> Option<&Arc<Peer>> {
         self.placement.home(name).map(|index| &self.peers[index])
+    }
+
+    /// The home of a range of names, if it were not for one of the `peers`.
+    pub fn home_of_range(&self, range: u16, without: Option<usize>) -> Option<&Arc<Peer>> {
+        self.placement.home_of_range(range, without).map(|index| &self.peers[index])
     }
 
     /// Whether the database's home was chosen by load.
@@ -196,6 +208,10 @@ struct Known {
     view: Option<Arc<View>>,
     /// The latest first.
     earlier_views: VecDeque<Arc<View>>,
+    /// The terms that are over, until a listing has lacked them. Their sweeps may be unfinished.
+    over: BTreeSet<TermId>,
+    /// Built when it is next needed.
+    lineage: Option<Arc<Lineage>>,
 }
 
 impl Known {
@@ -218,6 +234,31 @@ impl Roster {
         known.view.get_or_insert_with(build).clone()
     }
 
+    pub fn lineage(&self) -> Arc<Lineage> {
+        let Known { records, open, over, placement, earlier_views, lineage, .. } =
+            &mut *self.known.lock();
+        let build = || {
+            let terms = open.keys().chain(&*over).filter_map(|term| Some(&**records.get(term)?));
+            let earlier = earlier_views.iter().map(|view| &*view.record);
+            let placements = Vec::from_iter([&**placement].into_iter().chain(earlier));
+            Arc::new(Lineage::new(&Vec::from_iter(terms), &placements))
+        };
+        lineage.get_or_insert_with(build).clone()
+    }
+
+    /// Those that may not have been swept.
+    pub fn terms_over(&self) -> Vec<TermId> {
+        self.known.lock().over.iter().copied().collect()
+    }
+
+    pub(super) fn note_listed(&self, listed: &[TermId]) {
+        let Known { over, unsealed, lineage, .. } = &mut *self.known.lock();
+        let is_swept = |term: &TermId| !listed.contains(term) && !unsealed.contains(term);
+        if over.extract_if(.., is_swept).count() > 0 {
+            *lineage = None;
+        }
+    }
+
     /// Whether some nodes are not each other's neighbours.
     pub fn is_large(&self) -> bool {
         self.known.lock().open.len() > NEIGHBOURS + 1
@@ -233,7 +274,7 @@ impl Roster {
         if record.revision <= known.placement.revision {
             return false;
         }
-        known.placement = Arc::new(record);
+        (known.placement, known.lineage) = (Arc::new(record), None);
         if let Some(view) = known.view.take() {
             known.earlier_views.push_front(view);
             known.earlier_views.truncate(EARLIER_VIEWS);
@@ -297,6 +338,12 @@ impl Roster {
 
     pub fn has_seen_every_seal_end(&self) -> bool {
         self.known.lock().unsealed().next().is_none()
+    }
+
+    /// Whether some sealed term is not known to have been swept.
+    pub fn has_a_sealed_log(&self) -> bool {
+        let has_log = |it: &Arc<TermRecord>| it.state == TermState::Sealed && !it.packs.is_empty();
+        self.known.lock().records.values().any(has_log)
     }
 
     /// The terms that are sealed only by a peer's word.
@@ -375,6 +422,7 @@ impl Roster {
             return;
         }
         known.records.remove(&term);
+        known.lineage = None;
         known.unsealed.remove(&term);
         known.reported.remove(&term);
         known.awaited.remove(&term);
@@ -420,6 +468,9 @@ impl Roster {
         } else if let Some(peer) = known.open.remove(&term) {
             peer.over.cancel();
         }
+        if record.state != TermState::Open {
+            known.over.insert(term);
+        }
         if record.state.is_being_sealed() {
             known.unsealed.insert(term);
         }
@@ -436,6 +487,7 @@ impl Roster {
             known.view = None;
         }
         let moved_on = was != Some(record.state);
+        known.lineage.take_if(|_| moved_on);
         // That list would be most of all news, and a sealer reads the record for itself.
         known.records.insert(term, Arc::new(TermRecord { needless: Vec::new(), ..record }));
         drop(known);

@@ -5,19 +5,23 @@
 //! never joined, which stay open for good. But a term claims nothing before it has a read lease, and so a
 //! segment in its log, which stays there until the term is sealed.
 //!
-//! A term whose record is gone too is still named by its [registration](super::peer_keys) under `peers/`.
+//! A term whose record is gone too is still named by its [registration](super::peer_keys) under `peers/`, and from
+//! format 5 on by the [catalogue], from which no single removal can take it unnoticed.
 
 use std::collections::BTreeSet;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roost_format::bundle::{Index, Label};
+use roost_format::bundle::{Index, Label, is_empty_segment};
 use roost_format::{TermId, TermRecord, TermState, keys};
+use roost_protocol::log::WINDOW;
 
 use super::Cluster;
 use crate::runtime::purpose::Purpose;
+use crate::storage::catalogue;
 use crate::storage::store::{PAGE_KEYS, Store};
+use crate::world::Object;
 
 const READS_AT_ONCE: usize = 8;
 /// As many pages as a request has time for at 500 ms each.
@@ -34,8 +38,10 @@ pub(crate) async fn find(cluster: &Cluster, why: Purpose<'_>, listed: &[TermId])
     let ranges = (0..16).map(|digit| format!("{}{digit:x}", keys::TERMS));
     let search = Search { cluster, why, seen: Mutex::new(listed.iter().copied().collect()) };
     let recorded = join_all(ranges.map(|prefix| search.under(prefix)));
-    let (recorded, registered) = join(recorded, latest_registered(&cluster.store, why)).await;
-    [recorded.concat(), search.among(registered).await].concat()
+    let (registered, catalogued) =
+        (latest_registered(&cluster.store, why), catalogue::terms(&cluster.store, why));
+    let (recorded, registered, catalogued) = join3(recorded, registered, catalogued).await;
+    [recorded.concat(), search.among([registered, catalogued].concat()).await].concat()
 }
 
 /// Registrations are listed from the newest to the oldest.
@@ -96,12 +102,21 @@ async fn if_it_may_own(cluster: &Cluster, why: Purpose<'_>, term: TermId) -> Opt
 }
 
 /// A sweep leaves only seals. Those of a fence do not pass for such, since it may be unfinished.
+/// A term that never joined has only placeholders, and any other has replaced one in its first window.
 async fn has_log(store: &Store, why: Purpose<'_>, term: TermId) -> bool {
-    let is_no_seal = async |key: String| {
-        let head = store.get(why, &key, Some(0..Label::BYTES)).await;
-        !head.is_some_and(|it| Index::decode(&it.bytes).is_ok_and(|it| it.label == Label::Seal))
-    };
     let cells = store.list(why, &keys::log(term), None).await;
-    let reads = Vec::from_iter(cells.into_iter().map(&is_no_seal));
-    stream::iter(reads).buffer_unordered(READS_AT_ONCE).any(std::future::ready).await
+    let head = async |key: &String| store.get(why, key, Some(0..Label::BYTES)).await;
+    let mut heads = stream::iter(Vec::from_iter(cells.iter().map(&head))).buffered(READS_AT_ONCE);
+    let mut placeholders = 0;
+    while placeholders < WINDOW
+        && let Some(head) = heads.next().await
+    {
+        let Some(Object { bytes, .. }) = head else { return true };
+        if is_empty_segment(&bytes) {
+            placeholders += 1;
+        } else if !Index::decode(&bytes).is_ok_and(|it| it.label == Label::Seal) {
+            return true;
+        }
+    }
+    false
 }

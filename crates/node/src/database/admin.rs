@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use roost_breaks::broken;
 use roost_format::{DatabaseRecord, ForkId};
 use roost_protocol::maintenance::MIN_SWAP_GAP;
 
+use super::admit::admit;
+use super::gate::pass_gate;
 use super::on_demand::{change_pins, checkpoint_in_turn, moving, see_through};
 use super::open::{MaintenanceLock, OpenDatabase};
 use super::replace::{check_target, replace};
-use super::serve::{admit, pass_gate};
 use super::table::{Absent, IfUnused};
 use super::{Service, Term, forks, repeats};
 use crate::cluster::admin::{AdminKind, AdminOp, Answer, Contents, Pin, Replacement};
@@ -27,6 +29,9 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     admit(term, call, false).await?;
     // Beside the time that any of these takes, it costs nothing to trust no clock.
     let read_lease = term.wal.log.need_read_lease(true);
+    // A replacement is in no segment, so its stamp must follow one whose reply has checked the clock.
+    let is_prepared = matches!(what, AdminOp::Prepare(_));
+    let clock_checked = OptionFuture::from(is_prepared.then(|| term.wal.log.next_landing()));
     let is_fork = what.replacement().is_some_and(|it| it.kind == AdminKind::Fork);
     let if_unused = match what {
         AdminOp::Snapshot | AdminOp::Lend(_) => IfUnused::Refuse,
@@ -35,6 +40,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
     let database = match term.enter(&account, call.addressee, if_unused).await {
         Err(Absent::Unused) => return Ok(Answer::Missing),
         Err(Absent::Failed(damage @ Failure::Damaged(_))) => {
+            clock_checked.await;
             return Ok(Box::pin(salvage(term, call, what, damage)).await?);
         }
         entered => entered?,
@@ -46,8 +52,12 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
         }
         AdminOp::Snapshot => {
             let record = snapshot(term, &database).await?;
-            let history = record.history().clone();
-            Answer::Snapshot(record.into(), history.into())
+            let (history, disputes) = (record.history().clone().into(), record.disputes());
+            if disputes.is_empty() {
+                Answer::Snapshot(record.into(), history)
+            } else {
+                Answer::DisputedSnapshot(record.into(), history, disputes.into())
+            }
         }
         AdminOp::Stay(pin) | AdminOp::Announce(pin)
             if !database.timeline.pins().extend(*pin, term.tasks.now()) =>
@@ -68,6 +78,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
                     return Ok(Answer::Refused(exists));
                 }
                 let image = database.pin(Some(replacement.key), term.tasks.now())?;
+                drop(database.timeline.prepare_replacement(&term.writer));
                 if is_fork {
                     marker::hurry(&term.writer, &database.timeline);
                 }
@@ -89,6 +100,7 @@ pub(super) async fn serve(term: &Arc<Term>, call: &Call, what: &AdminOp) -> Resu
         }
     };
     pass_gate(term, &database, Some(database.engine.txid()), read_lease, false).await;
+    clock_checked.await;
     Ok(answer)
 }
 
@@ -125,10 +137,14 @@ async fn settle<F: Future<Output = Result<Answer, Failure>>>(
     match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
         KeyUse::ThisRequest(record) => return Ok(replacements::recall(&record)),
-        KeyUse::AnotherRequest => {
-            repeats::bind_reused_key(term, database, by, identity, call.deadline).await?;
+        KeyUse::AnotherRequest(reuse) => {
+            repeats::bind_reused_key(term, database, by, reuse, call.deadline).await?;
             return Ok(Answer::Refused(Failure::key_reused()));
         }
+    }
+    // An import comes back to its owner for as long as it takes.
+    if replacement.kind.is_deletion() {
+        repeats::check_date(term, replacement.caller)?;
     }
     let has_marker = timeline.image().record.has_marker;
     lost_keys::note_replacement(&term.service.backend, &call.account(), has_marker, replacement)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{Format, TermId};
+use roost_format::TermId;
 use roost_protocol::archiving::Outlook;
 use roost_protocol::maintenance::Standing;
 use roost_protocol::suspicion::sweeper;
@@ -83,7 +83,7 @@ pub(super) async fn collect_archives(term: Arc<Term>) {
         term.tasks.sleep(every).await;
         let peers = service.cluster.roster.open_terms();
         let able = peers.iter().filter(|peer| peer.is_reachable()).map(|peer| peer.member.term);
-        if service.cluster.format() >= Format::V4 && sweeper(TermId(0), able) == Some(term.id) {
+        if sweeper(TermId(0), able) == Some(term.id) {
             archives::collect(&service.backend).await;
         }
     }

@@ -39,6 +39,7 @@ pub(super) async fn checkpoint(
     then: Then,
 ) -> Result<Option<Released>, Contradicted> {
     let OpenDatabase { timeline, engine, quota, .. } = &***database;
+    term.wal.expect_swap(timeline.name());
     let mut checkpoint = timeline.begin_checkpoint(&term.writer, then, || engine.cut()).await;
     let memory_for = |bytes| database.charges().to_merge(bytes);
     let has_left_replies = checkpoint.compact(hoarding::expired_replies(quota), memory_for).await?;

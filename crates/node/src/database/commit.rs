@@ -1,16 +1,19 @@
 //! The one place where a transaction is published and handed to the log.
 //!
 //! The last checks of a request are made here, with no wait between them and the publishing: its
-//! caller is still allowed, its deadline has not passed, and there is memory for it. So a client that
-//! looks after its deadline sees every commit that its request can ever make.
+//! caller is still allowed, its deadline has not passed, its fence holds, and there is memory for it. So a
+//! client that looks after its deadline sees every commit that its request can ever make.
 
 use std::time::Duration;
 
+use roost_breaks::broken;
 use roost_engine::{Caller, Closed, ExecuteError};
-use roost_format::{Changes, Commit, IdempotencyRecord, TxId};
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_format::{Changes, Commit, Entry, GrantId, IdempotencyRecord, TxId};
+use roost_memory::{Charge, Holder, Use};
+use roost_protocol::leases::{LeaseTable, Leasing};
 
 use super::Term;
+use super::cargo::Cargo;
 use super::open::OpenDatabase;
 use crate::request::Failure;
 use crate::world::Instant;
@@ -27,21 +30,6 @@ pub(super) struct Room {
     pub deadline: Instant,
 }
 
-/// Records that are committed with a request's own or not at all, each as a transaction with no pages.
-#[derive(Default)]
-pub(super) struct Companions {
-    /// No failover keeps the request's own without these.
-    pub before: Vec<IdempotencyRecord>,
-    pub after: Vec<IdempotencyRecord>,
-}
-
-impl Companions {
-    /// The request's own transaction, if the `latest` stays so until then.
-    pub fn own_txid(&self, latest: TxId) -> TxId {
-        self.before.iter().fold(latest.next(), |txid, _| txid.next())
-    }
-}
-
 /// A reply is kept for repeats, and is in the commit both before and after that is compressed.
 pub(super) fn commit_bytes(page_bytes: usize, reply: &[u8]) -> usize {
     page_bytes + 3 * reply.len()
@@ -52,14 +40,23 @@ impl OpenDatabase {
     pub async fn bind_key(
         &self,
         term: &Term,
-        idempotency_record: IdempotencyRecord,
+        record: IdempotencyRecord,
+        by: (Caller, &Holder),
+        deadline: Instant,
+    ) -> Result<TxId, Failure> {
+        self.commit_no_pages(term, Cargo::new(&self.timeline, record, None), by, deadline).await
+    }
+
+    pub async fn commit_no_pages(
+        &self,
+        term: &Term,
+        cargo: Cargo,
         (caller, holder): (Caller, &Holder),
         deadline: Instant,
     ) -> Result<TxId, Failure> {
         let _not_asking = self.asking_quota.lock().await;
         let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
-        let records = (idempotency_record, Companions::default());
-        self.commit(term, records, room, |log| self.engine.publish_nothing(log))
+        self.commit(term, cargo, None, room, |_, log| self.engine.publish_nothing(log))
     }
 
     /// Waits for a commit of `bytes` to have room, but only `until` then.
@@ -82,9 +79,13 @@ impl OpenDatabase {
     pub fn commit(
         &self,
         term: &Term,
-        (idempotency_record, companions): (IdempotencyRecord, Companions),
+        Cargo { record: idempotency_record, mut entries, before, after }: Cargo,
+        leasing: Option<(&Leasing, GrantId)>,
         Room { caller, page_bytes, mut memory, deadline }: Room,
-        publish: impl FnOnce(Box<dyn FnOnce(TxId, Changes) + '_>) -> Result<TxId, Closed>,
+        publish: impl FnOnce(
+            Option<LeaseTable>,
+            Box<dyn FnOnce(TxId, Changes) + '_>,
+        ) -> Result<TxId, Closed>,
     ) -> Result<TxId, Failure> {
         // It may have waited for seconds, for the writer's turn above all.
         term.service.policy.authorize(caller, Some(&memory.holder().account().tenant))?;
@@ -94,7 +95,18 @@ impl OpenDatabase {
         if now >= deadline {
             return Err(Failure::retry("The request ran out of time"));
         }
-        let Companions { before, after } = companions;
+        let lease = match leasing {
+            Some((Leasing::Under(_), _)) if broken!(AFenceIsNotCheckedAtTheCommit) => None,
+            Some((leasing, grant)) => (append.judge_lease(leasing, grant, now))
+                .map_err(|refusal| Failure::of_lease(leasing, refusal))?,
+            None => None,
+        };
+        let leases = lease.clone().map(|lease| append.leases().with(lease, now.since_origin()));
+        entries.extend(lease.map(Entry::Lease));
+        if leasing.is_some() || entries.iter().any(|entry| matches!(entry, Entry::Timers(_))) {
+            let now = term.service.backend.now_for_timers();
+            entries.extend(append.due_entry(&entries, leases.as_ref(), now));
+        }
         let replies =
             || before.iter().chain(&after).chain([&idempotency_record]).map(|it| &it.reply);
         let holder = memory.holder().clone();
@@ -113,10 +125,12 @@ impl OpenDatabase {
         let mut push = |idempotency_record: IdempotencyRecord,
                         txid,
                         changes: Changes,
-                        memory: Option<Charge>| {
+                        own: Option<(Charge, Vec<Entry>)>| {
+            let (memory, entries) = own.unzip();
+            let entries = entries.unwrap_or_default();
             let changes = changes.as_bytes().clone();
             written_bytes += (changes.len() + idempotency_record.reply.len()) as u64;
-            append.push(&term.writer, txid, &Commit { age, idempotency_record, changes });
+            append.push(&term.writer, txid, &Commit { age, idempotency_record, changes, entries });
             drop(memory);
             charges.set_writes(append.footprint());
         };
@@ -124,12 +138,13 @@ impl OpenDatabase {
             let log = |txid, changes| push(record, txid, changes, None);
             self.engine.publish_nothing(log).map_err(|_| ExecuteError::Closed)?;
         }
-        let log = |txid, changes| push(idempotency_record, txid, changes, Some(memory));
-        let txid = publish(Box::new(log)).map_err(|_| ExecuteError::Closed)?;
+        let log = |txid, changes| push(idempotency_record, txid, changes, Some((memory, entries)));
+        let txid = publish(leases.clone(), Box::new(log)).map_err(|_| ExecuteError::Closed)?;
         for record in after {
             // If the database has just closed, the request has been executed all the same.
             self.engine.publish_nothing(|txid, changes| push(record, txid, changes, None)).ok();
         }
+        leases.into_iter().for_each(|leases| append.set_leases(leases));
         drop((append, charges));
         let by_account = &term.service.metrics.by_account;
         by_account.count(holder.account(), |it| it.written_bytes += written_bytes);

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use roost_format::TermId;
 use roost_protocol::scheduler::cpu::Feedback;
 
+use super::admit::Origin;
 use super::describe::describe;
-use super::serve::Origin;
 use super::table::Absent;
-use super::{Service, Term, admin, serve};
+use super::{Service, Term, admin, serve, settle};
 use crate::cluster::messages::{Addressee, Call, Outcome, Work};
 use crate::request::Failure;
 use crate::runtime::tasks::unless;
@@ -18,7 +18,7 @@ impl Service {
     pub async fn serve(
         &self,
         to: TermId,
-        call: Call,
+        call: &Call,
         origin: Origin,
         feedback: &mut Feedback,
     ) -> Outcome {
@@ -28,7 +28,7 @@ impl Service {
         if time_left.is_zero() {
             return Outcome::Late;
         }
-        let work = self.tasks.within(time_left, dispatch(&term, &call, origin, feedback));
+        let work = self.tasks.within(time_left, dispatch(&term, call, origin, feedback));
         match unless(term.tasks.ended(), work).await.flatten() {
             Some(outcome) => outcome,
             None => Outcome::Failed(Failure::unknown("The database's owner could not finish")),
@@ -48,8 +48,11 @@ async fn dispatch(
         return Outcome::NotOwner;
     }
     let served = match &call.work {
-        Work::Sql(sql) => serve::run(term, call, sql, origin, feedback).await,
+        Work::Sql(sql) | Work::Leased(sql, _) => {
+            serve::run(term, call, sql, origin, feedback).await
+        }
         Work::Describe { .. } => Box::pin(describe(term, call, origin)).await,
+        Work::Settle(caller, key) => Box::pin(settle::serve(term, call, *caller, *key)).await,
         Work::Admin(what) => {
             let answer = Box::pin(admin::serve(term, call, what)).await;
             answer.map(|answer| Outcome::Admin(Box::new(answer)))

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_format::{DatabaseName, TermId};
+use roost_memory::Use;
+use roost_memory::tuning::DATABASE_BYTES;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Use;
-use roost_protocol::scheduler::tuning::memory::DATABASE_BYTES;
 
 use super::Term;
 use super::table::{Absent, Change, IfUnused, InUse, Seats};
@@ -45,6 +45,11 @@ impl Term {
         self.databases.enter(&self.tasks, account, addressee, if_unused, begin_wake).await
     }
 
+    /// Whether a request for the database would have its record read, and not be served or sent elsewhere.
+    pub(super) fn would_wake(&self, name: &DatabaseName) -> bool {
+        self.databases.is_asleep(name) && former_home(self, name).is_none()
+    }
+
     /// Begins to claim a database that has been handed to this term. False if it cannot.
     pub(super) fn take_over(self: &Arc<Self>, account: &Account, released: Released) -> bool {
         let lead = Lead::HandedOver(Box::new(released));
@@ -74,7 +79,12 @@ fn begin_wake(
     match addressee {
         Addressee::Guessed => return Err(Absent::Unclaimed),
         // Any wake of ours would have taken the hint away, so the record does not name us.
-        Addressee::Owner if seats.last_seen_with(name).is_some() => return Err(Absent::Unclaimed),
+        Addressee::Owner
+            if (seats.lately_seen_with(name, term.tasks.now()))
+                .is_some_and(|owner| term.service.cluster.roster.peer(owner).is_some()) =>
+        {
+            return Err(Absent::Unclaimed);
+        }
         Addressee::Home { not: None } if let Some(former) = former_home(term, name) => {
             return Err(Absent::PerhapsAt(former));
         }
@@ -103,9 +113,11 @@ fn spawn_wake(
 
     // A task of its own, because a claim must be seen through even if its client leaves.
     let (owner, account, name) = (term.clone(), account.clone(), name.clone());
+    let waking = term.queue.begin_wake(&account.tenant);
     term.tasks.spawn(Runtime::Requests, async move {
         let (began, _memory) = (owner.tasks.now(), memory);
         let woken = wake(&owner, &account, lead).await;
+        drop(waking);
         if woken.is_ok() {
             owner.service.metrics.wakes.observe((owner.tasks.now() - began).as_secs_f64());
         }

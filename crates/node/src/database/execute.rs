@@ -1,22 +1,29 @@
 //! Running the first copy of a request, and committing what it wrote.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use roost_breaks::broken;
-use roost_engine::Offload;
-use roost_protocol::scheduler::memory::Use;
-use roost_protocol::scheduler::tuning::memory::{COMMIT_PATIENCE, PATIENT_COMMIT_BYTES};
+use roost_engine::{Gate, Offload, Owes};
+use roost_format::{Annex, Shown, TxId};
+use roost_memory::Use;
+use roost_memory::tuning::{COMMIT_PATIENCE, PATIENT_COMMIT_BYTES};
+use roost_protocol::leases::Leasing;
 
+use super::cargo::Cargo;
 use super::commit::{Room, commit_bytes};
+use super::freshness::Freshness;
 use super::open::{OpenDatabase, Runner};
 use super::repeats::{FirstCopy, Ungated, read_for_next_copy};
-use super::{Term, foreign_keys};
+use super::{Term, foreign_keys, timers};
 use crate::cluster::messages::{Call, Sql};
 use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::Permit;
 use crate::tenants::SizeChange;
 use crate::wal::PASSED_OVER_FOR;
 use crate::world::Instant;
+
+/// A transaction that has waited its turn needs this much of its time to run, and to pass the gate.
+const TIME_FOR_A_STEP: Duration = Duration::from_millis(500);
 
 impl OpenDatabase {
     /// Tells the engine which waits for the log the request can be spared.
@@ -25,11 +32,19 @@ impl OpenDatabase {
         request: &mut roost_engine::Request,
         call: &Call,
         sql: &Sql,
-        mode: ReadMode,
+        (mode, on_arrival): (ReadMode, Freshness),
     ) {
-        // Whether a commit may still be passed over is a matter of clocks, which only a quick read trusts.
-        if mode == ReadMode::Quick {
-            request.pass_over_commits_after(self.timeline.gate.durable());
+        let durable = self.timeline.gate.durable();
+        let witness = (!mode.trusts_a_clock()).then_some(on_arrival.read_lease);
+        request.expect_gate(Gate {
+            durable,
+            witness,
+            is_provisional: mode == ReadMode::Provisional,
+        });
+        request.wait_in_line_until(call.deadline.since_origin().saturating_sub(TIME_FOR_A_STEP));
+        // Whether a commit may still be passed over is a matter of clocks.
+        if mode.trusts_a_clock() {
+            request.pass_over_commits_after(durable);
         }
         // Only its router has copies of a keyless request, and sends one more only if this answer never
         // reaches the client. A step of a transaction is keyed by its baton, which the client has.
@@ -51,19 +66,21 @@ impl OpenDatabase {
         let account = request.holder().account();
         term.service.policy.authorize(request.caller(), Some(&account.tenant))?;
         let _executing = self.begin_executing(request)?;
+        if request.asks_for_provisional() && request.in_transaction() {
+            term.tasks.hurry();
+        }
         let key = u128::from_le_bytes(first.key().0);
         let began = term.tasks.now();
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
         // A request that reads no page says only when its connection last did, which may be long ago.
         let oldest_shown = Some(self.timeline.gate.durable()).filter(|_| !request.in_transaction());
-        let executed = self.engine.execute_in(running, patience, request, key, offload).await?;
-        let needs = executed.saw.filter(|_| !broken!(NoGateOnReads));
-        let Some(mut write) = executed.write else {
-            let txid = executed.shown.unwrap_or_else(|| self.timeline.gate.durable());
-            let read = Ungated::of_read(executed.reply, needs, Some(txid));
-            let (reads_afresh, tried_to_write) = (executed.reads_afresh, executed.tried_to_write);
-            return Ok(Ungated { reads_afresh, tried_to_write, ..read });
+        let mut executed = self.engine.execute_in(running, patience, request, key, offload).await?;
+        let Some(mut write) = executed.write.take() else {
+            if executed.leaves_writes {
+                Box::pin(first.note_step(term, self, request.holder(), deadline)).await;
+            }
+            return Ok(Ungated::of_executed(self, request, executed));
         };
         if !first.may_commit {
             drop(write);
@@ -77,14 +94,20 @@ impl OpenDatabase {
             write.skip()?;
             // That the list needs no change may be news of a commit.
             let latest = Some(self.engine.txid());
-            let read = Ungated::of_read(executed.reply, latest, executed.shown.or(latest));
-            return Ok(Ungated { tried_to_write: true, ..read });
+            let read = Ungated::of_read(
+                executed.reply,
+                latest,
+                executed.shown.or(latest).filter(|_| !executed.is_lost),
+            );
+            return Ok(Ungated { owes: Owes::Witness, ..read });
         }
-        let (offs, companions) = planned.unzip();
-        let mut companions = companions.unwrap_or_default();
         if let Some(refusal) = &first.refusal {
             return Err(refusal.clone());
         }
+        let timers = match executed.timers {
+            Some(news) => Box::pin(timers::entry(term, self, news)).await?.map(Box::new),
+            None => None,
+        };
         let (holder, bytes) = (request.holder(), commit_bytes(write.page_bytes(), &executed.reply));
         let mut memory = holder.charge(Use::Writes, 0);
         let granted = memory.resize_or_wait(bytes, |time| term.tasks.sleep(time)).await;
@@ -95,24 +118,36 @@ impl OpenDatabase {
         let change = SizeChange::of(&write);
         // A write that changes no page need not have the writer's turn, and another may be asking.
         let asking = self.asking_quota.lock().await;
+        let newest_shown = executed.shown.and(executed.shown.max(oldest_shown));
+        let shown = match newest_shown.filter(|shown: &TxId| *shown < self.engine.txid()) {
+            _ if write.page_bytes() > 0 || request.needs_turn_first() => Shown::ItsOwn,
+            _ if executed.is_lost => Shown::Nothing,
+            // With no turn, others may have committed since it read. Its own txid would name their rows too.
+            Some(older) => Shown::Older(older),
+            None => Shown::ItsOwn,
+        };
+        // A grant would hide that the last holder has died, or call a worker running that has been refused.
+        let did_nothing = executed.has_failed && write.page_bytes() == 0;
+        let leasing =
+            request.leasing().filter(|it| !(did_nothing && matches!(it.0, Leasing::Take(..))));
+        let grant = leasing.filter(|it| matches!(it.0, Leasing::Take(..))).map(|(_, grant)| grant);
+        let record = first.record(executed.reply.clone());
+        let annex = Annex { grant, shown, ..record.annex() };
+        let offs = planned.as_ref().map(|update| (&update.offs, request.caller()));
+        let mut cargo = Cargo::new(&self.timeline, record.with_annex(annex), offs);
+        cargo.entries.extend(timers.map(|entry| *entry));
         if change.is_rise() {
-            let txid = companions.own_txid(self.engine.txid());
+            let txid = cargo.own_txid(self.engine.txid());
             Box::pin(self.quota.raise(change, txid, &account.tenant, deadline)).await?;
         }
-        // With no turn, others may have committed since it read. Its own txid would then name their rows too.
-        let is_overtaken = |shown: &_| write.page_bytes() == 0 && *shown < self.engine.txid();
-        let older = executed.shown.and(executed.shown.max(oldest_shown)).filter(is_overtaken);
-        if let Some(shown) = older {
-            companions.before.push(first.record_of_older_rows(&executed.reply, shown));
-        }
-        let records = (first.record(executed.reply.clone()), companions);
         let room =
             Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
         // The deadline is when its sender may be told to look.
         let passable =
             write.let_reads_pass(deadline.min(term.tasks.now() + PASSED_OVER_FOR).since_origin());
-        let txid = self.commit(term, records, room, |log| write.publish(log))?;
-        let last = offs.map_or(txid, |offs| {
+        let txid =
+            self.commit(term, cargo, leasing, room, |leases, log| write.publish_with(leases, log))?;
+        let last = planned.map_or(txid, |offs| {
             offs.handle_commit(self);
             self.engine.txid()
         });
@@ -121,10 +156,10 @@ impl OpenDatabase {
         Ok(Ungated {
             reply: executed.reply,
             needs: Some(last),
-            txid: older.or(Some(txid)),
+            txid: shown.txid(Some(txid)),
+            grant,
             committed: true,
-            reads_afresh: true,
-            tried_to_write: true,
+            owes: Owes::Nothing,
             passable,
         })
     }

@@ -163,9 +163,7 @@ async fn unpin(
         }
         return Ok(ask(service, &owner, Message::Unpin(forks.to_vec())).await == Some(true));
     }
-    if let Some(life) = &mut parent.life {
-        forks.iter().for_each(|fork| life.forks.unpin(fork));
-    }
+    forks.iter().for_each(|fork| parent.life.forks.unpin(fork));
     release(service, &mut parent, when).await
 }
 

@@ -22,8 +22,8 @@ use roost_protocol::scheduler::End;
 use roost_protocol::scheduler::cpu::Feedback;
 use roost_protocol::scheduler::tuning::cpu::LONGEST_WAIT;
 
-use super::Term;
 use super::table::{Absent, IfUnused};
+use super::{Term, indexes};
 use crate::cluster::messages::{Call, Sql};
 use crate::runtime::scheduler::Scheduler;
 use crate::storage::image::Image;
@@ -35,6 +35,7 @@ pub(super) fn is_worth_trying(term: &Term, call: &Call, request: &Request) -> bo
     // Nodes send an empty pipeline to have a database woken.
     !request.is_empty()
         && !request.in_transaction()
+        && request.leasing().is_none()
         && (request.caller().read_only || request.looks_like_a_read())
         && !term.databases.has_seat(&call.name)
 }
@@ -61,6 +62,13 @@ pub(super) async fn read(
     request.forgo_claim();
     request.date_next_baton(record.age);
     let inline = Arc::new(InlinePages(record.clone()));
+    if record.has_unchecked_indexes() {
+        let Ok(probe) = indexes::probe(term, &request) else { return Ok(None) };
+        let reply = run(term, &probe, &record, inline.clone(), feedback).await;
+        if !reply.is_ok_and(|reply| indexes::column(&reply).is_ok_and(|tables| tables.is_empty())) {
+            return Ok(None);
+        }
+    }
     let reply = match run(term, &request, &record, inline, feedback).await {
         // A writer may commit next, so it had better claim while it reads the layers.
         Err(ExecuteError::Source(_)) if request.caller().read_only => {
@@ -93,7 +101,7 @@ fn may_know_key(record: &DatabaseRecord, call: &Call, sql: &Sql, request: &Reque
 async fn run(
     term: &Term,
     request: &Request,
-    &DatabaseRecord { ref name, epoch, txid, replaced, page_count, .. }: &DatabaseRecord,
+    record @ &DatabaseRecord { ref name, epoch, txid, replaced, page_count, .. }: &DatabaseRecord,
     pages: Arc<dyn PageSource>,
     feedback: &mut Feedback,
 ) -> Result<Bytes, ExecuteError> {
@@ -107,6 +115,7 @@ async fn run(
     let turn = term.tasks.within(LONGEST_WAIT, cpu.turn(account, End::Back)).await;
     let turn = turn.ok_or(ExecuteError::Busy)?;
     let database = term.service.engine.open(name.clone(), epoch, txid, replaced, page_count, pages);
+    database.set_leases(term.service.backend.leases_at_wake(record, record.wakes + 1));
     let work = database.execute(request, 0, &run.slices);
     let executed = cpu.run(account, turn, &mut run.used, &mut run.waited, Box::pin(work)).await;
     (feedback.used, feedback.waited) = (feedback.used + run.used, feedback.waited + run.waited);

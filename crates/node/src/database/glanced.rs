@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_format::{DatabaseName, DatabaseRecord};
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
+use roost_memory::{Charge, Holder, Use};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::messages::Released;

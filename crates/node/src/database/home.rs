@@ -44,8 +44,10 @@ impl<'a> Home<'a> {
         let view = self.term.service.cluster.roster.view();
         view.home(self.name).filter(|home| home.member.term != self.term.id).is_some_and(|home| {
             let started = Duration::from_millis(home.member.started_ms);
-            self.was_here
-                || home.is_reachable() && self.term.tasks.wall_clock().abs_diff(started) < NEWS
+            // A request may have waited here for the first read lease, while this node met its peers.
+            let Term { tasks, began, .. } = self.term;
+            let youngest = tasks.wall_clock().abs_diff(started).min(tasks.now() - *began);
+            self.was_here || home.is_reachable() && youngest < NEWS
         })
     }
 }

@@ -14,7 +14,7 @@ use super::repeats::{FirstCopy, Ungated};
 use super::table::InUse;
 use super::{Term, line};
 use crate::request::Failure;
-use crate::runtime::scheduler::{Permit, Run, Scheduler, Turn};
+use crate::runtime::scheduler::{Permit, Run, Scheduler, Seat, Turn};
 use crate::world::{BoxFuture, Instant};
 
 /// With the time that it had, and for which it waited once it had begun.
@@ -35,6 +35,7 @@ impl<'a> Job<'a> {
     pub async fn begin(
         self,
         mut run: Run<'a>,
+        seat: Option<&Seat<'_>>,
         feedback: &mut Feedback,
     ) -> Option<impl Future<Output = Ran> + use<'a>> {
         let Self { term, in_use, request, deadline, .. } = self;
@@ -54,12 +55,15 @@ impl<'a> Job<'a> {
             begun.inspect(|_| run.finish()).map(Either::Left)
         } else {
             let running = in_use.begin_running(&account.tenant, request.caller().read_only);
-            let wait = async { (running.await, cpu.turn(account, End::Back).await) };
+            let shared = seat.and_then(|seat| seat.shared_account(account));
+            let turn = cpu.turn_of(shared.as_ref().unwrap_or(account), account, End::Back);
+            let wait = async { (running.await, turn.await) };
             term.tasks
                 .within(limit, wait)
                 .await
                 .map(|(running, turn)| here(Some(running), turn, run))
         };
+        seat.inspect(|seat| seat.begin());
         let waited = term.tasks.now() - began;
         term.service.scheduler.note_wait(waited);
         feedback.waited = if work.is_some() { waited } else { LONGEST_WAIT };

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roost_format::Format;
 use roost_protocol::maintenance::{self, Job, Limits};
 
 use super::Term;
@@ -14,6 +13,7 @@ use super::archiving::Archiver;
 use super::checkpoint::{checkpoint, has_large_merge_due, room_for};
 use super::handover::{QUIESCING, hand_over};
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::overdue::OverdueEntries;
 use super::reclaim::reclaim;
 use super::stocktaking::Stocktaker;
 use crate::storage::store::Store;
@@ -26,7 +26,9 @@ const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
     let (mut stocktaker, mut archiver) = (Stocktaker::default(), Archiver::new());
+    let mut overdue = OverdueEntries::default();
     while !term.is_leaving.load(Ordering::Relaxed) {
+        overdue.remind_homes(&term);
         let planned = term.tasks.now();
         let jobs = plan(&term, &mut stocktaker, &mut archiver)
             .into_iter()
@@ -51,6 +53,8 @@ async fn begin(term: &Arc<Term>, database: Arc<OpenDatabase>, job: Job, planned:
     let Some(lock) = MaintenanceLock::begin(database) else { return };
     let owner = term.clone();
     term.tasks.spawn(Runtime::Background, async move {
+        // Before the database is closed, so that no request waits for a renewal.
+        owner.wal.withdraw(&lock.name).await;
         match job {
             Job::Sleep if !has_large_merge_due(&owner, &lock) => {
                 let release = async { checkpoint(&owner, &lock, Then::Release).await.is_ok() };
@@ -90,19 +94,21 @@ fn plan(
         (&term.service.config, term.service.cluster.roster.view(), term.tasks.now());
     let databases = term.databases.open_databases();
     let is_ready = |database: &OpenDatabase| {
-        !database.timeline.may_change_layers() || term.writer.gc.expect(&database.name)
+        // One renewal does for both. If a request is waiting, an early one is worth its write.
+        term.wal.expect_swap(&database.name)
+            & (!database.timeline.may_change_layers() || term.writer.gc.expect(&database.name))
+            || database.is_upgrade_awaited()
     };
     term.service.storage.warm_layers.expire(now);
     term.service.backend.pieces.expire(now);
     term.glanced.expire(now);
-    if term.service.cluster.format() >= Format::V4
-        && databases.iter().any(|it| !it.timeline.has_life())
-    {
+    let format = term.service.cluster.format();
+    if databases.iter().any(|it| it.timeline.format() < format) {
         // The fleet has been upgraded. Each database takes two writes, a release and a claim. A bucket
         // that is always busy must not put them off for ever.
         databases
             .iter()
-            .filter(|it| it.outdate())
+            .filter(|it| it.outdate(format))
             .take(moves_per_home(term, 3).max(1))
             .for_each(drop);
     }

@@ -6,11 +6,11 @@
 //! cycle. From the bottom up:
 //!
 //! ```text
-//! state       open, table, glanced, term
+//! state       backlog, open, table, glanced, earlier_homes, term
 //! coming      home, wake, enter, succession
-//! going       checkpoint, on_demand, replace, handover, abandoned, orphans, visits, forks
-//! a request   commit, repeats, foreign_keys, execute, line, job, glance, serve, describe, admin, dispatch
-//! upkeep      archiving, reclaim, rebalance, stocktaking, maintenance, start
+//! going       checkpoint, on_demand, timers, replace, handover, abandoned, orphans, visits, forks
+//! a request   queue, cargo, commit, repeats, foreign_keys, leases, execute, line, job, glance, admit, gate, serve, describe, admin, settle, dispatch
+//! upkeep      archiving, bequests, reclaim, rebalance, stocktaking, maintenance, start
 //! ```
 //!
 //! Invariants:
@@ -18,43 +18,55 @@
 //! - An open database's record is swapped only by the holder of its `MaintenanceLock`.
 //! - A database is closed before its release is sent, and is never served again in that epoch.
 //! - A swap that has been sent is seen through in a task of the term, even if its client leaves.
-//! - A reply leaves only through `serve::pass_gate`, unless it is that of a `glance`.
+//! - A reply leaves only through `gate::pass_gate`, unless it is that of a `glance`.
 
 mod abandoned;
 mod admin;
+mod admit;
 mod archiving;
+mod backlog;
+mod bequests;
+mod cargo;
 mod checkpoint;
 mod commit;
 mod describe;
 mod dispatch;
+mod earlier_homes;
 mod enter;
 mod execute;
 mod foreign_keys;
 pub(crate) mod forks;
 mod freshness;
+mod gate;
 mod glance;
 mod glanced;
 pub(crate) mod handover;
 mod home;
+mod indexes;
 mod job;
+mod leases;
 mod line;
 mod maintenance;
 mod on_demand;
 mod open;
 pub(crate) mod orphans;
+mod overdue;
+mod queue;
 mod rebalance;
 mod reclaim;
 mod repeats;
 mod replace;
 mod serve;
+mod settle;
 mod start;
 mod stocktaking;
 pub(crate) mod succession;
 mod table;
 mod term;
+mod timers;
 pub(crate) mod visits;
 mod wake;
 
 pub(crate) use self::abandoned::{release_if_sealed, settle};
-pub(crate) use self::serve::{Origin, owner_is_stalled};
+pub(crate) use self::admit::{Origin, owner_is_stalled};
 pub(crate) use self::term::{Service, Term};

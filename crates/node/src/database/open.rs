@@ -7,15 +7,17 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::{RemoteHandle, Shared};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roost_engine::{Database, Engine, ExecuteError, SourceError};
 use roost_format::{Age, DatabaseName, DatabaseRecord, Epoch, RequestKey, Tenant};
+use roost_memory::{Charge, Holder, OverShare};
 use roost_protocol::maintenance::move_backoff;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
 use roost_protocol::scheduler::tuning::cpu::RUNNING_PER_DATABASE;
 use tokio::sync::Notify;
 
+use super::backlog::Backlog;
 use crate::replies::{KeyLocks, UnusedOffs};
 use crate::request::Failure;
 use crate::runtime::scheduler::{Lines, Permit, Semaphores};
@@ -37,10 +39,15 @@ pub(super) struct OpenDatabase {
     pub timeline: Timeline,
     pub quota: DatabaseQuota,
     pub keys: Arc<KeyLocks>,
+    pub backlog: Backlog,
     /// `None` until its idempotency record has been looked for.
     pub unused_offs: Mutex<Option<UnusedOffs>>,
+    /// The [check of its indexes](super::indexes) that is under way, or that has found one which cannot be rebuilt.
+    pub index_check: Mutex<Option<IndexCheck>>,
     should_end: AtomicBool,
     is_outdated: AtomicBool,
+    /// A request has been turned away until it has the fleet's format.
+    is_upgrade_awaited: AtomicBool,
     /// When it was first seen to be waiting for its move to the fleet's format.
     outdated_at: OnceLock<Instant>,
     /// A quota is asked about the next transaction, so no commit without pages may take that number meanwhile.
@@ -52,8 +59,12 @@ pub(super) struct OpenDatabase {
     pub lines: Lines<Tenant, Permit<Runner>>,
 }
 
+type IndexCheck = Shared<RemoteHandle<Result<(), Failure>>>;
+
 /// How long an upgrade waits for a moment at which it interrupts nothing.
 const UPGRADE_WAITS: Duration = Duration::from_secs(20);
+/// The same while a request waits for it, which must be answered well within the time above.
+const AWAITED_UPGRADE_WAITS: Duration = Duration::from_secs(3);
 
 /// A tenant, and whether its caller may only read.
 pub(super) type Runner = (Tenant, bool);
@@ -103,9 +114,9 @@ impl OpenDatabase {
         let DatabaseRecord { epoch, txid, replaced, page_count, .. } = image.record;
         let name = timeline.name().clone();
         let engine = engine.open(name.clone(), epoch, txid, replaced, page_count, image.clone());
-        if timeline.has_life() {
-            engine.record_moves();
-        }
+        engine.record_moves();
+        engine.set_leases(timeline.leases());
+        engine.set_schedule(timeline.schedule());
         let standing = Standing {
             last_used: now,
             request_gap: Duration::from_secs(1),
@@ -124,8 +135,11 @@ impl OpenDatabase {
             timeline,
             quota,
             keys: Arc::default(),
+            backlog: Backlog::new(now),
             unused_offs: Mutex::default(),
             is_outdated: AtomicBool::new(false),
+            is_upgrade_awaited: AtomicBool::new(false),
+            index_check: Mutex::default(),
             should_end: AtomicBool::new(false),
             outdated_at: OnceLock::new(),
             asking_quota: tokio::sync::Mutex::new(()),
@@ -225,18 +239,29 @@ impl OpenDatabase {
                 && now >= self.state.lock().standing.stays_until
     }
 
-    /// Has its epoch ended if that is of an earlier format than 4. False unless this call did that.
-    pub fn outdate(&self) -> bool {
-        let is_new = !self.timeline.has_life() && !self.is_outdated.swap(true, Relaxed);
+    /// Has its epoch ended if that is of an earlier format than the `fleet`'s. False unless this call did that.
+    pub fn outdate(&self, fleet: roost_format::Format) -> bool {
+        let is_new = self.timeline.format() < fleet && !self.is_outdated.swap(true, Relaxed);
         self.should_end.fetch_or(is_new, Relaxed);
         is_new
     }
 
-    /// An outdated database keeps no history until its epoch ends. Transfers, transactions and TEMP objects
+    /// For a request that needs format 5, once the fleet is known to have it.
+    pub fn turn_away_until_upgraded(&self) -> Failure {
+        self.outdate(roost_format::Format::V5);
+        self.is_upgrade_awaited.store(true, Relaxed);
+        Failure::retry("The database is taking storage format 5")
+    }
+
+    pub fn is_upgrade_awaited(&self) -> bool {
+        self.is_upgrade_awaited.load(Relaxed)
+    }
+
+    /// An outdated database lacks what the fleet's format adds until its epoch ends. Transfers, transactions and TEMP objects
     /// can follow each other for ever, so once this is true the epoch is ended in spite of them.
     pub fn is_upgrade_overdue(&self, now: Instant) -> bool {
-        self.is_outdated.load(Relaxed)
-            && now - *self.outdated_at.get_or_init(|| now) >= UPGRADE_WAITS
+        let wait = || if self.is_upgrade_awaited() { AWAITED_UPGRADE_WAITS } else { UPGRADE_WAITS };
+        self.is_outdated.load(Relaxed) && now - *self.outdated_at.get_or_init(|| now) >= wait()
     }
 
     /// Has `epoch` ended soon, if it is this one, and once no transfer has a pin.

@@ -38,7 +38,7 @@ pub(crate) async fn remove(service: &Arc<Service>, name: &DatabaseName) -> bool 
 }
 
 async fn try_to_remove(service: &Arc<Service>, name: &DatabaseName) -> Result<bool, Damaged> {
-    let found = orphans::find(&service.store, name).await?;
+    let found = orphans::find(&service.backend, name).await?;
     let Some(Strays { mut parts, mut record, when }) = found else { return Ok(true) };
     if let Some(owner) = record.owner
         && let Some(owner) = service.cluster.peer(owner).await

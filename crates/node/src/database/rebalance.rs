@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use roost_format::PlacementRecord;
+use roost_memory::Use;
 use roost_protocol::placement::SHARDS;
 use roost_protocol::rebalance::{Loads, Offer, Outlook, Pool, READ_EVERY, Reading, Used};
-use roost_protocol::scheduler::memory::Use;
 
 use super::{Service, Term};
 use crate::cluster::placement::{ANSWER_LIMIT, publish};
@@ -44,7 +44,9 @@ pub(super) async fn rebalance(term: Arc<Term>) {
         // A failover's backlog is no load to place by, and its claims need the bucket.
         let terms: Vec<_> = view.peers.iter().map(|peer| peer.member.term).collect();
         let has_one_left = members.iter().any(|member| !terms.contains(member));
-        if has_one_left || !service.cluster.roster.sealing_terms().is_empty() {
+        let is_failing_over = has_one_left || !service.cluster.roster.sealing_terms().is_empty();
+        // A move sends a database over both nodes' links, so one whose link is full neither gives nor takes.
+        if is_failing_over || service.store.is_link_full() {
             term.note_upheaval();
         }
         members = terms;
@@ -86,7 +88,9 @@ async fn survey_and_decide(term: &Term, view: &View) -> Option<PlacementRecord> 
         // Only directly: a node that needs a relay is a poor home.
         let answer = ping(&term.service.cluster, &peer.member, None);
         let pong = term.tasks.within(ANSWER_LIMIT, answer).await?.ok()?;
-        let loads = pong.offer.filter(|_| pong.term == Some(peer.member.term))?;
+        // One that has just been full may only be between two waves of a backlog.
+        let loads =
+            pong.offer.filter(|_| pong.term == Some(peer.member.term) && !pong.is_strained)?;
         Some(Offer { node, revision: pong.placement_revision, loads })
     };
     let others = view.peers.iter().enumerate().filter(|&(node, _)| node != outlook.us);

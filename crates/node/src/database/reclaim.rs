@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use roost_engine::StreamId;
+use roost_memory::{Ledger, Reclaimable};
 use roost_protocol::maintenance::{Job, MIN_SWAP_GAP, SMALLEST_EARLY_CHECKPOINT_BYTES, Standing};
-use roost_protocol::scheduler::memory::{Ledger, Reclaimable};
 
 use super::open::OpenDatabase;
 

@@ -5,13 +5,14 @@
 //! committed as an idempotency record before it is sent, and a later copy is told the same.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_breaks::broken;
-use roost_engine::{Caller, ExecuteError, Executed, Passable, Request};
-use roost_format::{IdempotencyRecord, RequestKey, Step, TxId};
+use roost_engine::{Caller, ExecuteError, Executed, Owes, Passable, Request};
+use roost_format::{GrantId, IdempotencyRecord, RequestKey, Step, TxId};
+use roost_memory::{Holder, Use};
 use roost_protocol::idempotency::has_expired;
-use roost_protocol::scheduler::memory::{Holder, Use};
 
 use super::checkpoint::{checkpoint, room_for};
 use super::open::{MaintenanceLock, OpenDatabase};
@@ -24,17 +25,21 @@ use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
 
+/// A copy that came in time may be held this long by the node that took it. A date is at most ten minutes
+/// off, and a key lasts this much longer.
+const DATE_SLACK: Duration = Duration::from_secs(25);
+
 /// A reply that may leave the node once `needs` is durable.
 pub(super) struct Ungated {
     pub reply: Bytes,
     pub needs: Option<TxId>,
-    /// The last transaction that the request made or saw. `None` for a repeat whose record is from a
+    /// The last transaction that the request made or saw. `None` if its transaction was lost, or for a repeat whose record is from a
     /// release that kept no txid there, since any stand-in would name another state.
     pub txid: Option<TxId>,
+    /// If the request took a lease.
+    pub grant: Option<GrantId>,
     pub committed: bool,
-    /// See [`Executed::reads_afresh`]. It is true of a repeat, whose first copy may not have passed the gate.
-    pub reads_afresh: bool,
-    pub tried_to_write: bool,
+    pub owes: Owes,
     /// Reads pass over its commit for as long as this is kept.
     pub passable: Option<Passable>,
 }
@@ -46,11 +51,21 @@ impl Ungated {
             reply,
             needs,
             txid,
+            grant: None,
             committed: false,
-            reads_afresh: true,
-            tried_to_write: false,
+            owes: Owes::AsARead,
             passable: None,
         }
+    }
+
+    /// The same, as the engine has just given it.
+    pub fn of_executed(database: &OpenDatabase, request: &Request, executed: Executed) -> Self {
+        let Executed { reply, saw, shown, is_lost, owes, .. } = executed;
+        let saw = saw.filter(|_| !matches!(owes, Owes::Later) || !request.asks_for_provisional());
+        // A reply names no transaction that is not durable when it leaves.
+        let newest = saw.unwrap_or_else(|| database.timeline.gate.durable());
+        let txid = (!is_lost).then(|| shown.unwrap_or(newest).min(newest));
+        Self { owes, ..Self::of_read(reply, saw.filter(|_| !broken!(NoGateOnReads)), txid) }
     }
 }
 
@@ -81,13 +96,25 @@ impl FirstCopy {
     }
 
     pub fn record(&self, reply: Bytes) -> IdempotencyRecord {
-        let record = self.identity.record(reply);
-        IdempotencyRecord { step: self.step.or(record.step), ..record }
+        self.identity.record(reply).of_step(self.step)
     }
 
-    /// Tells repeats that `reply` shows the transaction `shown`, and not the one that its record is in.
-    pub fn record_of_older_rows(&self, reply: &[u8], shown: TxId) -> IdempotencyRecord {
-        IdempotencyRecord::new(self.key().of_older_rows(reply), shown.0, Bytes::from("{}"))
+    /// For one that leaves writes in a transaction. Its key gets no record, yet must not [settle](super::settle)
+    /// as if nothing had come of it.
+    pub async fn note_step(
+        &self,
+        term: &Term,
+        database: &OpenDatabase,
+        holder: &Holder,
+        deadline: Instant,
+    ) {
+        let is_clients = !self.key().is_made_up() && self.step.map(Step::key) != Some(self.key());
+        if is_clients && database.timeline.note_step(self.key()) {
+            let key = RequestKey::made_up(term.tasks.random_bytes());
+            let record = IdempotencyRecord::new(key, 0, Bytes::from_static(b"null"));
+            // The next step tries again.
+            _ = database.bind_key(term, record, (Caller::ANY_WRITER, holder), deadline).await;
+        }
     }
 
     /// Binds the key if `failure` is final. Returns what the client is to be told.
@@ -99,6 +126,10 @@ impl FirstCopy {
         failure: Failure,
         deadline: Instant,
     ) -> Failure {
+        if failure.is_fenced() {
+            // An earlier copy may have committed while the fence held, and have lost its record.
+            return self.refusal.clone().unwrap_or(failure);
+        }
         let binds = refusal_binds_key(sql);
         // It takes no step: the transaction is lost, and its client still has to roll it back.
         match self.identity.record_of_refusal(&failure).filter(|_| binds) {
@@ -177,10 +208,10 @@ pub(super) async fn bind_reused_key(
     term: &Term,
     database: &OpenDatabase,
     by: (Caller, &Holder),
-    request: Identity,
+    reuse: Identity,
     deadline: Instant,
 ) -> Result<(), Failure> {
-    let record = request.as_reuse().record_of_refusal(&Failure::key_reused());
+    let record = reuse.record_of_refusal(&Failure::key_reused());
     database.bind_key(term, record.expect("it is final"), by, deadline).await.map(drop)
 }
 
@@ -213,6 +244,7 @@ pub(super) async fn recall(
     let looks_like_a_write = !sql.caller.read_only && !request.looks_like_a_read();
     // A step that is newer than the wake has left no record in the layers that the wake found.
     let needs_old_records = looks_like_a_write
+        || request.leasing().is_some()
         || issued.is_some_and(|issued| issued <= database.timeline.age_at_wake());
     if needs_old_records && !database.timeline.unread_layers().is_empty() {
         Box::pin(read_old_records(term, database, request.holder())).await?;
@@ -232,12 +264,14 @@ pub(super) async fn recall(
     let finder = Finder { held_bytes, ..finder(term, request.holder()) };
     match finder.key_use(look_up, identity, call.former_key.as_deref()).await? {
         KeyUse::Nothing => {}
-        KeyUse::ThisRequest(record) => return Box::pin(repeat(finder, database, record)).await,
-        KeyUse::AnotherRequest if key != sql.key => return Err(baton_reused()),
-        KeyUse::AnotherRequest => {
+        KeyUse::ThisRequest(record) => {
+            return Box::pin(repeat(finder, database, record)).await.map(Recalled::Repeat);
+        }
+        KeyUse::AnotherRequest(_) if key != sql.key => return Err(baton_reused()),
+        KeyUse::AnotherRequest(reuse) => {
             if refusal_binds_key(sql) {
                 let by = (sql.caller, request.holder());
-                Box::pin(bind_reused_key(term, database, by, identity, call.deadline)).await?;
+                Box::pin(bind_reused_key(term, database, by, reuse, call.deadline)).await?;
             }
             return Err(Failure::key_reused());
         }
@@ -257,7 +291,7 @@ pub(super) async fn recall(
                     }
                 };
                 let record = record.filter(|it| identity.has_left(it)).ok_or_else(baton_reused)?;
-                return Box::pin(repeat(finder, database, record)).await;
+                return Box::pin(repeat(finder, database, record)).await.map(Recalled::Repeat);
             }
             None if sql.caller.read_only => {}
             None if has_expired(issued, database.age(term.tasks.now())) => {
@@ -268,34 +302,36 @@ pub(super) async fn recall(
     }
     // In line for its first turn, a BEGIN whose reply was lost would be behind those who wait for it.
     if request.may_open_transaction()
-        && let Some(Executed { reply, saw, shown, .. }) =
-            database.engine.answer_again(request, u128::from_le_bytes(key.0))
+        && let Some(executed) = database.engine.answer_again(request, u128::from_le_bytes(key.0))
     {
-        let txid = shown.unwrap_or_else(|| database.timeline.gate.durable());
-        return Ok(Recalled::Repeat(Ungated::of_read(reply, saw, Some(txid))));
+        return Ok(Recalled::Repeat(Ungated::of_executed(database, request, executed)));
     }
+    check_date(term, sql.caller)?;
     // A step commits only in a transaction that this epoch has open, so no copy of it did before.
     let refusal = match step {
         Some(_) => None,
         None => {
-            Box::pin(lost_keys::refusal(
-                &term.service.backend,
-                finder,
-                &database.timeline,
-                call,
-                key,
-            ))
-            .await?
+            lost_keys::refusal(&term.service.backend, finder, &database.timeline, call, key).await?
         }
     };
     Ok(Recalled::First(Arc::new(FirstCopy { identity, step, may_commit, refusal, held })))
 }
 
-async fn repeat(
+/// For a request whose key has no record. The node that took it has checked its date, but may have been
+/// frozen since, with its clocks. Two clocks must agree here, so that no one wrong clock stops a request.
+pub(super) fn check_date(term: &Term, caller: Caller) -> Result<(), Failure> {
+    let Some(last_s) = caller.particulars.not_after_s else { return Ok(()) };
+    let now = term.service.backend.clock.at_least().min(term.tasks.wall_clock().into());
+    let is_late = now.since_1970().as_secs() > u64::from(last_s.get()) + DATE_SLACK.as_secs();
+    if is_late { Err(Failure::too_late()) } else { Ok(()) }
+}
+
+/// What a copy is told whose request has left this `record`.
+pub(super) async fn repeat(
     finder: Finder<'_>,
     database: &OpenDatabase,
     record: IdempotencyRecord,
-) -> Result<Recalled, Failure> {
+) -> Result<Ungated, Failure> {
     if let Some(refusal) = Failure::recorded_in(&record) {
         return Err(refusal);
     }
@@ -303,10 +339,12 @@ async fn repeat(
         return Err(Failure::reply_deleted());
     }
     let needs = Some(database.engine.txid());
+    // Format 4 has no annex, and keeps that txid in a record of its own.
     let key = record.key.of_older_rows(&record.reply);
     let older = finder.read(database.timeline.look_up(key).map(|found| found.kept), key).await?;
-    let txid = older.map(|shown| TxId(shown.request)).or(record.txid);
-    Ok(Recalled::Repeat(Ungated::of_read(record.reply, needs, txid)))
+    let txid = older.map(|shown| TxId(shown.request)).or(record.annex().shown.txid(record.txid));
+    let grant = record.annex().grant;
+    Ok(Ungated { grant, ..Ungated::of_read(record.reply, needs, txid) })
 }
 
 /// The latest record that `key` finds, with only such a reply as a key table keeps.

@@ -4,14 +4,17 @@
 use std::sync::Arc;
 
 use roost_format::{LayerRef, Tenant, TxId};
-use roost_protocol::scheduler::memory::Charge;
-use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
+use roost_memory::Charge;
+use roost_memory::tuning::MAX_RECOVERY_BYTES;
 
-use super::Term;
+use super::on_demand::checkpoint_in_turn;
 use super::open::{MaintenanceLock, OpenDatabase};
+use super::{Term, timers};
 use crate::cluster::admin::{AdminKind, Answer, Contents, Replacement};
+use crate::cluster::upgrade::notice_as_of;
 use crate::replies::replacements;
 use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
 use crate::timeline::NewContents;
 use crate::world::Instant;
 
@@ -59,24 +62,41 @@ pub(super) async fn replace(
     contents: &Contents,
     deadline: Instant,
 ) -> Result<Answer, Failure> {
+    // Once an upgrade has returned, a replacement has the new format.
+    let noticed = notice_as_of(&term.service.cluster, term.tasks.now());
+    term.tasks.within(deadline - term.tasks.now(), noticed).await;
+    // The catalogue can vouch for an heir's epoch only once a record bears it.
+    if database.timeline.backlog().is_inherited {
+        let _memory = database.memory_to_checkpoint()?;
+        checkpoint_in_turn(term, &database).await;
+    }
     // A merge may have dropped one since the restore began. It never comes back, so no copy can apply.
     let is_there = |layer: &LayerRef| database.timeline.image().record.has_layer(layer.id);
     if !contents.kept_layers().all(is_there) {
         return Ok(Answer::EpochOver);
     }
     let _memory = memory_to_carry_replies(&database, replacement)?;
+    let prepared = database.timeline.prepare_replacement(&term.writer);
     let has_objects = database.timeline.has_objects();
+    term.wal.expect_swap(&database.name);
     let gc_intent =
         if has_objects { Some(term.writer.gc.begin(&database.name).await) } else { None };
+    let search = Box::pin(timers::are_brought(term, &database, contents));
+    let may_have_timers = term.tasks.within((deadline - term.tasks.now()) / 4, search).await;
+    term.wal.withdraw(&database.name).await;
     if contents.page_count == 0 {
+        let why = Purpose::Client(&database.account);
+        Box::pin(term.service.backend.erase_copies(why, &database.name)).await;
         database.timeline.announce_deletion(&term.service.store).await;
     }
-    if term.tasks.now() >= deadline {
+    let prepared = term.tasks.within(deadline - term.tasks.now(), prepared).await;
+    if prepared.is_none() || term.tasks.now() >= deadline {
         return Err(Failure::retry("The request ran out of time"));
     }
     term.service.policy.authorize(replacement.caller, Some(payer))?;
     let existed = database.close_if(|| check_target(&database, replacement))?;
     let mut new = NewContents::new(replacement, contents, existed);
+    new.may_have_timers = may_have_timers.unwrap_or(true);
     if replacement.kind == AdminKind::Restore {
         new.idempotency_record.txid = Some(database.engine.txid().next());
     }

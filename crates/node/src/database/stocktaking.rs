@@ -49,7 +49,9 @@ impl Stocktaker {
                 uncheckpointed_bytes: backlog.uncheckpointed_bytes,
                 owed_bytes: backlog.uncheckpointed_bytes + backlog.logged_bytes,
                 unarchived_bytes: backlog.unarchived_bytes,
-                has_borrowed: backlog.has_borrowed,
+                has_borrowed: backlog.has_borrowed
+                    && (!backlog.is_inherited
+                        || now - backlog.last_swap >= config.wills.swap_after),
                 is_in_maintenance: own.is_in_maintenance,
                 ..Standing::default()
             };
@@ -75,6 +77,9 @@ impl Stocktaker {
                 is_expiry_overdue: database.timeline.is_expiry_overdue(&term.service.backend),
                 may_sleep: (!own.is_pinned || database.is_upgrade_overdue(now))
                     && (must_end || !database.engine.has_open_transactions())
+                    && (must_end
+                        || database.timeline.gate.vouched.is_complete()
+                        || term.service.memory.is_short())
                     && !is_hoarding,
                 home_elsewhere: away
                     .filter(|_| !own.is_pinned && now >= own.stays_until)

@@ -27,11 +27,13 @@ use crate::cluster::messages::Message;
 use crate::cluster::roster::Peer;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
+use crate::storage::catalogue::look_up_since;
+use crate::storage::record::hold_against;
 use crate::storage::warm::Wanted;
 use crate::tenants::memory::Charges;
 use crate::wal::recovery::Reading;
 use crate::wal::replay_memory::ReplayMemory;
-use crate::world::Runtime;
+use crate::world::{Instant, Runtime};
 
 /// Enough to use a node's share of the bucket's reads, and few enough to be out of the way when the claims begin.
 const DATABASES_AT_ONCE: usize = 64;
@@ -67,6 +69,7 @@ pub(crate) async fn handle_ending(
     is_certain: bool,
 ) {
     let Some(ending) = service.cluster.roster.peer(ending) else { return };
+    ending.is_leaving.fetch_or(is_certain, Ordering::Relaxed);
     // On a slow bucket no node has a fresh read lease, and that is when reading ahead saves the most.
     let is_fit =
         |term: &Arc<Term>| service.is_serving() || is_certain && !term.admission.is_closed();
@@ -79,9 +82,11 @@ pub(crate) async fn handle_ending(
     }
     let (done, ended) = oneshot::channel::<()>();
     term.tasks.clone().spawn(Runtime::Requests, async move {
-        let heir = Heir { term: &term, ending: &ending, packs: &packs, is_certain };
-        let get_ready = term.tasks.within(RECORDS_KEPT, heir.get_ready()).map(|_| drop(done));
-        join(get_ready, term.tasks.within(RECORDS_KEPT, heir.read_later_packs())).await;
+        let began = term.tasks.now();
+        let successor =
+            Successor { term: &term, ending: &ending, packs: &packs, is_certain, began };
+        let get_ready = term.tasks.within(RECORDS_KEPT, successor.get_ready()).map(|_| drop(done));
+        join(get_ready, term.tasks.within(RECORDS_KEPT, successor.read_later_packs())).await;
     });
     let _ = ended.await;
 }
@@ -94,14 +99,15 @@ fn is_new_alarm(term: &Term, suspect: TermId) -> bool {
     is_new
 }
 
-struct Heir<'a> {
+struct Successor<'a> {
     term: &'a Term,
     ending: &'a Peer,
     packs: &'a [PackRef],
     is_certain: bool,
+    began: Instant,
 }
 
-impl Heir<'_> {
+impl Successor<'_> {
     async fn get_ready(&self) {
         let Term { tasks, service, .. } = self.term;
         let expected_by = tasks.now() + EXPECTED_WITHIN;
@@ -189,10 +195,13 @@ impl Heir<'_> {
     async fn read_ahead(&self, name: DatabaseName, is_busy: bool) {
         let (Term { service, tasks, .. }, account) = (self.term, Account::own(&name));
         let Service { backend, storage, store, .. } = &**service;
-        let found = store.read(Purpose::Client(&account), &keys::database(&name)).await;
+        let (why, key) = (Purpose::Client(&account), keys::database(&name));
+        let testimony = look_up_since(store, why, &name, self.began);
+        let (found, testimony) = join(store.read(why, &key), testimony).await;
         let Ok(Some((record @ DatabaseRecord { owner, .. }, version))) = found else { return };
         let holder = service.memory.holder(&account);
         if owner != Some(self.ending.member.term)
+            || hold_against(store, &testimony, &name, Some(&record)).is_err()
             || self.term.databases.has_seat(&name)
             || !holder.has_plenty()
         {

@@ -5,33 +5,44 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use roost_breaks::broken;
+use roost_format::keys::Shard;
 use roost_format::{DatabaseName, DatabaseRecord, Tenant, TermId};
 use roost_protocol::scheduler::Account;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::Notify;
 
 use super::open::OpenDatabase;
 use crate::cluster::messages::Addressee;
 use crate::repair::Wreck;
 use crate::request::{Damaged, Failure};
-use crate::runtime::tasks::Tasks;
+use crate::runtime::tasks::{Tasks, until};
 use crate::world::Instant;
 
 const MAX_HINTS: usize = 100_000;
+const HINT_OUTWEIGHS_CALLERS: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(super) struct Table(Mutex<Seats>);
+/// With the seats comes a bell for each [shard](Shard::of_name) of names, which rings when one of those is opened.
+pub(super) struct Table(Mutex<Seats>, [Notify; Shard::COUNT as usize]);
+
+impl Default for Table {
+    fn default() -> Self {
+        Self(Mutex::default(), std::array::from_fn(|_| Notify::new()))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Seats {
     seats: FxHashMap<DatabaseName, Seat>,
     /// Databases that were last seen with another term, or were handed to one.
-    elsewhere: FxHashMap<DatabaseName, TermId>,
+    /// Each has the time at which a caller first took this term for its owner all the same.
+    elsewhere: FxHashMap<DatabaseName, (TermId, Option<Instant>)>,
     wakes: FxHashMap<DatabaseName, Demand>,
     /// Those that are being woken, and that their last owners have handed to this term.
     handed_over: FxHashSet<DatabaseName>,
@@ -224,11 +235,22 @@ impl Table {
         self.0.lock().seats.contains_key(name)
     }
 
+    /// As far as this term knows.
+    pub(super) fn is_asleep(&self, name: &DatabaseName) -> bool {
+        let table = self.0.lock();
+        !(table.seats.contains_key(name) || table.elsewhere.contains_key(name))
+    }
+
     pub(super) fn open_database(&self, name: &DatabaseName) -> Option<Arc<OpenDatabase>> {
         match self.0.lock().seats.get(name)? {
             Seat::Held(held) => Some(held.0.clone()),
             Seat::Changing(_) => None,
         }
+    }
+
+    /// It wakes nothing.
+    pub(super) async fn until_open(&self, name: &DatabaseName) {
+        until(&self.1[Shard::of_name(name).index()], || self.open_database(name)).await;
     }
 
     pub(super) fn open_databases(&self) -> Vec<Arc<OpenDatabase>> {
@@ -355,7 +377,10 @@ impl Table {
         if let Err(Absent::OwnedBy(owner)) = woken {
             table.note_elsewhere(&name, owner);
         }
+        let bell = &self.1[Shard::of_name(&name).index()];
         table.seats.insert(name, Seat::Held(Arc::new(Held(Arc::new(woken?)))));
+        drop(table);
+        bell.notify_waiters();
         Ok(())
     }
 }
@@ -363,7 +388,14 @@ impl Table {
 impl Seats {
     /// The term that the database was last seen with, or was handed to.
     pub fn last_seen_with(&self, name: &DatabaseName) -> Option<TermId> {
-        self.elsewhere.get(name).copied()
+        self.elsewhere.get(name).map(|&(term, _)| term)
+    }
+
+    /// The same, for a caller who was told that this term owns it. Such callers are usually out of date, and soon
+    /// stop coming. If they do not, the database may have passed to this term by a will.
+    pub fn lately_seen_with(&mut self, name: &DatabaseName, now: Instant) -> Option<TermId> {
+        let (term, doubted) = self.elsewhere.get_mut(name)?;
+        (now - *doubted.get_or_insert(now) < HINT_OUTWEIGHS_CALLERS).then_some(*term)
     }
 
     /// Gives a seat to a database that is about to be woken.
@@ -379,6 +411,6 @@ impl Seats {
         if self.elsewhere.len() >= MAX_HINTS {
             self.elsewhere.clear();
         }
-        self.elsewhere.insert(name.clone(), owner);
+        self.elsewhere.insert(name.clone(), (owner, None));
     }
 }

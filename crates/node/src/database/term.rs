@@ -6,24 +6,27 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use roost_engine::Engine;
-use roost_format::{DatabaseName, TermId};
+use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId};
+use roost_memory::Ledger;
 use roost_protocol::rebalance::Balancer;
-use roost_protocol::scheduler::memory::Ledger;
 
+use super::earlier_homes::{EarlierHomes, Found, Holder, LastEpoch, Verdict};
 use super::glanced::Glanced;
 use super::table::Table;
 use crate::cluster::Cluster;
-use crate::cluster::policy::Policy;
 use crate::config::Config;
+use crate::policy::Policy;
+use crate::request::Damaged;
 use crate::runtime::metrics::Metrics;
-use crate::runtime::scheduler::{Admission, CpuMeter, Scheduler};
+use crate::runtime::purpose::Purpose;
+use crate::runtime::scheduler::{Admission, CpuMeter, Queue, Scheduler};
 use crate::runtime::tasks::Tasks;
 use crate::storage::Storage;
 use crate::storage::store::Store;
 use crate::tenants::Quotas;
 use crate::timeline::{Backend, Writer};
-use crate::wal::Wal;
-use crate::world::Instant;
+use crate::wal::{LoggedEpochs, Wal};
+use crate::world::{Condition, Instant};
 
 /// What owning databases takes, apart from a [`Term`], and the term that is held now.
 pub(crate) struct Service {
@@ -40,7 +43,10 @@ pub(crate) struct Service {
     pub memory: Arc<Ledger>,
     pub backend: Arc<Backend>,
     pub quotas: Arc<Quotas>,
+    pub(super) earlier_homes: EarlierHomes,
     term: Mutex<Option<Arc<Term>>>,
+    /// The term before, and the epochs in its log.
+    ended: Mutex<Option<(TermId, LoggedEpochs)>>,
 }
 
 /// One life of a node's log, and the databases that it owns. All of it ends together.
@@ -51,6 +57,7 @@ pub(crate) struct Term {
     pub service: Arc<Service>,
     pub wal: Arc<Wal>,
     pub admission: Admission,
+    pub(super) queue: Arc<Queue>,
     pub(super) databases: Table,
     pub(super) glanced: Glanced,
     pub writer: Arc<Writer>,
@@ -88,7 +95,9 @@ impl Service {
             memory,
             quotas: Quotas::new(backend.clone(), policy.clone()),
             backend,
+            earlier_homes: EarlierHomes::new(),
             term: Mutex::default(),
+            ended: Mutex::default(),
             storage,
             cluster,
             policy,
@@ -101,7 +110,9 @@ impl Service {
     }
 
     pub fn set_term(&self, term: Option<Arc<Term>>) {
-        *self.term.lock() = term;
+        if let Some(ended) = std::mem::replace(&mut *self.term.lock(), term) {
+            *self.ended.lock() = Some((ended.id, ended.wal.epochs.lock().clone()));
+        }
         self.metrics.databases.set(0);
         self.metrics.uncheckpointed_bytes.set(0);
     }
@@ -110,8 +121,41 @@ impl Service {
         self.term().is_some_and(|term| term.wal.log.has_read_lease() && !term.admission.is_closed())
     }
 
-    /// Whether this node has the database open, or may be about to.
+    /// For a `rival` that is about to wake the database. `None` unless `asked` is this node's term, or the one before.
+    pub fn tell_last_epoch(
+        &self,
+        asked: TermId,
+        rival: TermId,
+        name: DatabaseName,
+    ) -> Option<LastEpoch> {
+        let epoch = match self.term().filter(|term| term.id == asked) {
+            Some(term) => term.wal.epochs.lock().last(&name),
+            None => self.ended.lock().as_ref().filter(|(id, _)| *id == asked)?.1.last(&name),
+        };
+        self.earlier_homes.note_rival(name.clone(), rival, self.tasks.now());
+        Some(LastEpoch::new(&name, epoch))
+    }
+
+    /// Must pass before a record is answered from, or released by a claim whose epoch would hide that it is an
+    /// older copy. False if it has changed since it was read.
+    pub(super) async fn is_latest(
+        &self,
+        why: Purpose<'_>,
+        record: &DatabaseRecord,
+        when: &Condition,
+    ) -> Result<bool, Damaged> {
+        let holder = self.term().map(|term| {
+            let logged = term.wal.epochs.lock().last(&record.name);
+            Holder { term: term.id, since: term.began, logged }
+        });
+        let found = Found { record, when, vouched: Epoch(0) };
+        let verdict = self.earlier_homes.judge(&self.backend, why, holder, found);
+        Ok(Box::pin(verdict).await? != Verdict::Stale)
+    }
+
+    /// Whether this node has the database open, or may be about to. If not, it must read or swap the record first.
     pub fn holds(&self, name: &DatabaseName) -> bool {
+        self.term().inspect(|term| term.writer.inheritance.forgo(name));
         let holds =
             |term: Arc<Term>| term.databases.has_seat(name) && term.databases.wreck(name).is_none();
         self.term().is_some_and(holds)

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
+use std::time::Duration;
+
 use roost_format::{DatabaseName, DatabaseRecord, Timestamp};
 use roost_protocol::retention::first_end;
 
@@ -60,7 +62,7 @@ async fn expire(
     if record.history().visit_due > now || record.history_expires_by_itself() {
         return Ok(());
     }
-    let horizon = service.cluster.horizon(backend.clock.passed());
+    let horizon = backend.horizon(Duration::ZERO);
     if record.owner.is_some() || first_end(record.history()) > Some(horizon) {
         // A living owner expires the history itself. A dead one's sweep passes over a database
         // that has no commit in its log.
@@ -70,6 +72,10 @@ async fn expire(
             Box::pin(release(service, record, when)).await?;
         }
         term.writer.gc.visit_at(name, next_visit);
+        return Ok(());
+    }
+    if !service.is_latest(Purpose::Cleanup, record, &when).await? {
+        come_back(term, name);
         return Ok(());
     }
     let expired = Expired::take(backend, Purpose::Cleanup, record, horizon, MAX_SPANS).await;

@@ -1,22 +1,26 @@
 //! Waking a database: deciding whether this term may have it, and seeing its [`Claim`] through.
 //!
 //! It takes three round trips to the first commit: the record, then its swap beside the layers' heads,
-//! then the log. A wake may be given up at any step before the swap is sent, and at none after.
+//! then the log. An heir makes no swap, and may have the record from a will's sheet.
+//! A wake may be given up at any step before the swap is sent, and at none after.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
 use roost_breaks::broken;
-use roost_format::{DatabaseRecord, Format, TermId, keys};
+use roost_format::keys::Shard;
+use roost_format::{DatabaseRecord, Epoch, TermId, TermState, keys};
+use roost_memory::tuning::OWED_PATIENCE;
+use roost_memory::{OverShare, Use};
 use roost_protocol::ownership;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{OverShare, Use};
 use roost_protocol::scheduler::tuning::bucket::LONGEST_WAIT_OF_PATIENCE;
-use roost_protocol::scheduler::tuning::memory::OWED_PATIENCE;
 use tokio_util::sync::CancellationToken;
 
 use super::abandoned::release_in_slices;
+use super::earlier_homes::{Found, Holder, Verdict};
 use super::home::Home;
 use super::open::OpenDatabase;
 use super::table::Absent;
@@ -27,10 +31,12 @@ use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
+use crate::storage::catalogue::look_up_since;
 use crate::storage::record::read_record;
 use crate::tenants::DatabaseQuota;
 use crate::tenants::memory::WakeCharge;
-use crate::timeline::{Claim, Claimed, NotReplayed, marker};
+use crate::timeline::marker::Expected;
+use crate::timeline::{Claim, Claimed, NotReplayed, marker, withdraw_deletion};
 use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Instant, Version};
 
@@ -72,19 +78,29 @@ async fn find_and_claim(
     };
     let home = may_claim.then(|| Home::of(term, &account.database));
     let wake = Wake { term, account, home, began: term.tasks.now(), knows_format };
-    if term.service.config.format >= Format::V4 {
-        // An earlier term's reading may be from before the pause that ended that term.
-        term.service.backend.clock.until_read_since(term.began).await;
-    }
+    // An earlier term's reading may be from before the pause that ended that term.
+    term.service.backend.clock.until_read_since(term.began).await;
     loop {
         let mut steps = Steps::begin(&term.service.tasks);
-        let (mut record, when) = match released.take() {
-            Some(released) => (released.record, Condition::Matches(released.version)),
+        let is_vouched_for = released.is_some() || term.service.store.catalogue.exists();
+        let is_handed_over = released.is_some();
+        let (mut record, when, look_up) = match released.take() {
+            Some(released) => (released.record, Condition::Matches(released.version), LookUp::Done),
             // If the guess is wrong the claim loses, and the record is read after all.
             None => wake.find_record(std::mem::take(&mut looks_new)).await?,
         };
         steps.end("record");
-        wake.check_owner(&record).await?;
+        if !wake.check_owner(&mut record).await? {
+            continue;
+        }
+        // One that names an owner is judged once that owner's log has been read.
+        let mut verdict = Verdict::Current;
+        if record.owner.is_none() && !is_handed_over {
+            verdict = wake.judge(&record, &when, Epoch(0), Home::has_moved).await?;
+        }
+        if verdict == Verdict::Stale {
+            continue;
+        }
         if let Condition::Matches(version) = &when
             && std::mem::take(&mut may_glance)
             && wake.may_stop_at(&record)
@@ -98,13 +114,33 @@ async fn find_and_claim(
         if when == Condition::Absent {
             wake.prepare_creation(&mut record).await?;
         }
-        match wake.open(record, when, steps).await? {
-            Ok(database) => return Ok(database),
+        if !is_vouched_for && wake.learns_of_a_catalogue(&record).await? {
+            continue;
+        }
+        match wake.open(record, when, (look_up, &mut verdict), steps).await? {
+            Ok(database) => {
+                if verdict == Verdict::CurrentAndNoHome {
+                    let Service { earlier_homes, backend, .. } = &*term.service;
+                    let is_asked =
+                        earlier_homes.until_a_home(backend, wake.holder(), &database.name);
+                    unless(is_asked, database.timeline.gate.vouched.hurry().until_complete()).await;
+                }
+                return Ok(database);
+            }
             Err(Again::Changed) => {}
             Err(Again::NoRoom(refusal)) => wake.until_room(refusal).await?,
             Err(Again::TooLarge(dead)) => Box::pin(wake.release_from(dead)).await?,
         }
     }
+}
+
+/// When a record is held against the catalogue. A failover that is short of reads puts that off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LookUp {
+    Done,
+    BesideTheReplay,
+    /// A will lists it.
+    UnlessInherited,
 }
 
 /// Why a wake must begin again, by reading the record.
@@ -127,29 +163,129 @@ struct Wake<'a> {
 }
 
 impl<'a> Wake<'a> {
-    async fn find_record(&self, looks_new: bool) -> Result<(DatabaseRecord, Condition), Absent> {
+    async fn find_record(
+        &self,
+        looks_new: bool,
+    ) -> Result<(DatabaseRecord, Condition, LookUp), Absent> {
+        let sheets = &self.term.writer.sheets;
+        loop {
+            let has_a_copy = sheets.until_there_is_a_copy(&self.account.database);
+            if let Some(read) = unless(has_a_copy, self.read_record(looks_new)).await {
+                return read;
+            }
+            if let Some((record, version)) = Box::pin(sheets.take(self.account)).await {
+                return Ok((record, Condition::Matches(version), LookUp::UnlessInherited));
+            }
+        }
+    }
+
+    async fn read_record(
+        &self,
+        looks_new: bool,
+    ) -> Result<(DatabaseRecord, Condition, LookUp), Absent> {
         // Many clients begin with `CREATE TABLE IF NOT EXISTS`. In a failover that is short of reads, the
         // guess would spend each database's turn on its marker, and its record might never get one.
         let Service { storage, store, cluster, .. } = &*self.term.service;
         let is_failover = || storage.is_inheriting() || !cluster.roster.sealing_terms().is_empty();
         let looks_new = looks_new && (store.wait_for_reads().is_zero() || !is_failover());
-        let read = marker::find_record(&self.term.writer, self.account, looks_new);
+        let is_in_a_rush = !store.wait_for_reads().is_zero()
+            && (is_failover() || cluster.roster.has_a_sealed_log());
+        let read = marker::find_record(
+            &self.term.writer,
+            self.account,
+            Expected { looks_new, is_in_a_rush },
+        );
         let read = unless(self.until_home(Home::has_moved), read);
         let read = unless(self.until_over_its_share(), read).await;
-        Ok(read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??)
+        let (record, when) = read.ok_or_else(over_its_share)?.ok_or(Absent::HomeMoved)??;
+        let look_up = match record.owner.filter(|_| is_in_a_rush) {
+            None => LookUp::Done,
+            Some(owner) if cluster.roster.record(owner).is_some_and(|it| it.bequeaths(&record)) => {
+                LookUp::UnlessInherited
+            }
+            Some(_) => LookUp::BesideTheReplay,
+        };
+        Ok((record, when, look_up))
     }
 
-    /// Fails if the database is another's to serve.
-    async fn check_owner(&self, record: &DatabaseRecord) -> Result<(), Absent> {
-        if let Some(owner) = ownership::predecessor(record, self.term.id)
-            && is_in_office(&self.term.service, owner).await
-        {
-            return Err(Absent::OwnedBy(owner));
+    /// A damaged part of the catalogue vouches for nothing.
+    async fn vouched_epoch(&self, look_up: LookUp) -> Epoch {
+        if look_up == LookUp::Done || broken!(ARushLooksNothingUp) {
+            return Epoch(0);
         }
-        if self.home.is_none() && record.owner != Some(self.term.id) {
+        let (store, why) = (&self.term.service.store, Purpose::Recovery(self.account));
+        let testimony = look_up_since(store, why, &self.account.database, self.began).await;
+        testimony.ok().flatten().map_or(Epoch(0), |entry| entry.epoch)
+    }
+
+    /// This term's own log may have an epoch that it inherited and never wrote, and a claim goes above that.
+    fn holder(&self) -> Holder {
+        Holder { term: self.term.id, since: self.term.began, logged: Epoch(0) }
+    }
+
+    async fn judge(
+        &self,
+        record: &DatabaseRecord,
+        when: &Condition,
+        vouched: Epoch,
+        has_moved: fn(&Home<'a>) -> bool,
+    ) -> Result<Verdict, Absent> {
+        let (service, holder) = (&self.term.service, self.holder());
+        let found = Found { record, when, vouched };
+        let why = Purpose::Recovery(self.account);
+        let verdict = service.earlier_homes.judge(&service.backend, why, Some(holder), found);
+        Ok(unless(self.until_home(has_moved), Box::pin(verdict))
+            .await
+            .ok_or(Absent::HomeMoved)??)
+    }
+
+    /// Fails if the database is another's to serve. False if the record must be read again. One whose heir is
+    /// dead too becomes that heir's claim.
+    async fn check_owner(&self, record: &mut DatabaseRecord) -> Result<bool, Absent> {
+        let (Term { service, writer, id, .. }, mut owner) = (self.term, record.owner);
+        if let Some(dead) = ownership::predecessor(record, *id) {
+            if is_in_office(service, dead).await {
+                return Err(Absent::OwnedBy(dead));
+            }
+            writer.sheets.note_record_of(dead);
+            // Until the seal has ended a home does better to read the log, and asks for the heir after that.
+            let roster = &service.cluster.roster;
+            let state = match self.home {
+                Some(_) => roster.record(dead).map(|record| record.state),
+                None => roster.latest_state(dead),
+            };
+            if state == Some(TermState::Sealed) {
+                let Some(heir) = unless_stale(service.backend.heir_of(record).await)? else {
+                    return Ok(false);
+                };
+                owner = heir.or(owner);
+            }
+        }
+        if let Some(heir) = owner.filter(|heir| heir != id && owner != record.owner) {
+            if !broken!(AWillIsNotFollowed) && is_in_office(service, heir).await {
+                return Err(Absent::OwnedBy(heir));
+            }
+            let followed = service.backend.follow_will(Purpose::Recovery(self.account), record);
+            if unless_stale(Box::pin(followed).await)?.is_none() {
+                return Ok(false);
+            }
+        }
+        if self.home.is_none() && owner != Some(*id) {
             return Err(Absent::Unclaimed);
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Whether the fleet has been upgraded to format 5 unnoticed, so that the record must be read again beside its entry.
+    async fn learns_of_a_catalogue(&self, record: &DatabaseRecord) -> Result<bool, Absent> {
+        let Service { store, config, .. } = &*self.term.service;
+        store.catalogue.note_format(record.format());
+        // A dead owner's log is read meanwhile, and vouches for its record.
+        if record.owner.is_none() && record.format() < config.format {
+            let known = unless(self.until_home(Home::has_moved), self.knows_format.cancelled());
+            known.await.ok_or(Absent::HomeMoved)?;
+        }
+        Ok(store.catalogue.exists())
     }
 
     /// Whether a record is a whole database that exists, and only one request wants it.
@@ -185,6 +321,7 @@ impl<'a> Wake<'a> {
         &self,
         record: DatabaseRecord,
         when: Condition,
+        scrutiny: (LookUp, &mut Verdict),
         mut steps: Steps<'_>,
     ) -> Result<Result<OpenDatabase, Again>, Absent> {
         let (service, account) = (&self.term.service, self.account);
@@ -206,7 +343,8 @@ impl<'a> Wake<'a> {
             service.storage.prefetcher.make_way(service.tasks.now());
         }
         let heads = service.storage.open_layers(account, &record, memory.read_replies_at());
-        let (claimed, heads) = join(self.claim(record, when, &mut memory, &mut steps), heads).await;
+        let (claimed, heads) =
+            join(self.claim(record, when, scrutiny, &mut memory, &mut steps), heads).await;
         let claimed = match claimed? {
             Ok(claimed) => claimed,
             Err(again) => return Ok(Err(again)),
@@ -237,17 +375,23 @@ impl<'a> Wake<'a> {
         &self,
         record: DatabaseRecord,
         when: Condition,
+        (look_up, verdict): (LookUp, &mut Verdict),
         memory: &mut WakeCharge,
         steps: &mut Steps<'_>,
     ) -> Result<Result<Claimed<'a>, Again>, Absent> {
         let dead = ownership::predecessor(&record, self.term.id);
-        let has_life = record.life.is_some();
-        let mut claim = Claim::new(&self.term.writer, self.account, record, when);
+        let is_latest = record.format() >= self.term.service.config.format;
+        let announces_deletion = record.head().announces_deletion();
+        let mut claim = Claim::new(&self.term.writer, self.account, record, when.clone());
         let mut must_spill = Ok(false);
         let replay = claim.replay(steps, |replayed| {
             must_spill = memory.take_in(replayed);
             must_spill == Ok(true)
         });
+        let vouched = self.vouched_epoch(look_up).boxed().shared();
+        let early =
+            OptionFuture::from((look_up == LookUp::BesideTheReplay).then(|| vouched.clone()));
+        let replay = join(replay, early).map(|(replayed, _)| replayed);
         let replayed = match dead {
             None => Some(replay.await),
             Some(_) => unless(self.until_home(Home::has_moved_from_newcomer), replay).await,
@@ -257,18 +401,45 @@ impl<'a> Wake<'a> {
             Err(NotReplayed::TooLarge(dead)) => return Ok(Err(Again::TooLarge(dead))),
             Err(NotReplayed::Unreadable(Unreadable::Stale)) => return Ok(Err(Again::Changed)),
             Err(NotReplayed::Unreadable(Unreadable::Damaged(damaged))) => {
+                // No claim can land, so nothing else would make a dead node's late deletion lose.
+                if announces_deletion {
+                    let store = &self.term.service.store;
+                    Box::pin(withdraw_deletion(store, self.account)).await;
+                }
                 return Err(damaged.into());
             }
         }
         if let Err(refusal) = must_spill {
             return Ok(Err(Again::NoRoom(refusal)));
         }
-        if !has_life && !self.knows_format.is_cancelled() {
-            // A claim in an earlier format than the fleet's would keep no history.
+        let Term { id, service, writer, tasks, .. } = self.term;
+        let heir =
+            if dead.is_some() { service.backend.heir_of(claim.record()).await } else { Ok(None) };
+        let has_taken = match unless_stale(heir)? {
+            Some(None) => false,
+            Some(Some(heir)) if heir == *id => writer.inheritance.take(claim.record(), tasks.now()),
+            Some(Some(_)) if broken!(AWillIsNotFollowed) => false,
+            _ => return Ok(Err(Again::Changed)),
+        };
+        if !is_latest && !self.knows_format.is_cancelled() {
+            // A claim in an earlier format than the fleet's would lack what the upgrade promised.
             let known = unless(self.until_home(Home::has_moved), self.knows_format.cancelled());
             known.await.ok_or(Absent::HomeMoved)?;
         }
         claim.settle_creation(self.is_creation_wanted()).await;
+        if claim.record().owner.is_some() {
+            // Nobody else can have swapped a record that this term has just taken. Its will leads every reader here, too.
+            let vouched = if has_taken { Epoch(0) } else { vouched.await };
+            match self.judge(claim.record(), &when, vouched, Home::has_moved_from_newcomer).await? {
+                Verdict::Stale => return Ok(Err(Again::Changed)),
+                _ if has_taken => {}
+                current => *verdict = current,
+            }
+        }
+        if has_taken && is_latest && claim.is_plain().await {
+            service.metrics.inheritances.inc();
+            return Ok(claim.inherit().ok_or(Again::Changed));
+        }
         claim.place_commits().await;
         // A move has had its turn at the bucket while the database still served, so its claim joins no queue.
         let _turn = if self.term.databases.was_handed_over(&self.account.database) {
@@ -289,6 +460,19 @@ impl<'a> Wake<'a> {
     async fn release_from(&self, dead: TermId) -> Result<(), Damaged> {
         let (service, why) = (&self.term.service, Purpose::Recovery(self.account));
         let (mut record, when) = read_record(&service.store, why, &self.account.database).await?;
+        if let Some(owner) = record.owner.filter(|&owner| owner != dead)
+            && service.cluster.peer(owner).await.is_some()
+        {
+            return Ok(());
+        }
+        let Some(heir) = unless_stale(service.backend.heir_of(&record).await)? else {
+            return Ok(());
+        };
+        if heir == Some(self.term.id) {
+            self.term.writer.inheritance.take(&record, self.term.tasks.now());
+        } else if unless_stale(service.backend.follow_will(why, &mut record).await)?.is_none() {
+            return Ok(());
+        }
         if record.owner == Some(dead) {
             release_in_slices(service, why, dead, &mut record, when).await?;
         }
@@ -340,10 +524,12 @@ impl<'a> Wake<'a> {
 }
 
 /// Must pass before a client is told that a name has no record, unless a conditional write has shown that.
-/// A store that denies an object to readers may still list it.
+/// A store that denies an object to readers may still list it, which matters only until the catalogue is complete.
 pub(super) async fn confirm_unused(service: &Service, account: &Account) -> Result<(), Failure> {
     let key = keys::database(&account.database);
-    if Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await {
+    if !service.store.catalogue.is_complete(Shard::of_name(&account.database))
+        && Box::pin(service.store.is_listed(Purpose::Client(account), &key)).await
+    {
         return Err(Failure::retry(format_args!("The bucket lists {key}, but did not give it")));
     }
     if service.backend.written.txid(&account.database).is_some() {
@@ -352,6 +538,15 @@ pub(super) async fn confirm_unused(service: &Service, account: &Account) -> Resu
         )));
     }
     Ok(())
+}
+
+/// `None` if the database's record must be read again.
+fn unless_stale<T>(found: Result<T, Unreadable>) -> Result<Option<T>, Damaged> {
+    match found {
+        Ok(found) => Ok(Some(found)),
+        Err(Unreadable::Stale) => Ok(None),
+        Err(Unreadable::Damaged(damaged)) => Err(damaged),
+    }
 }
 
 fn over_its_share() -> Failure {

@@ -134,7 +134,7 @@ async fn indexes(store: &Store, keys: Vec<String>) -> Vec<(String, Runs)> {
     let read = |key: String| async move {
         let start = store.get(WHY, &key, Some(0..Label::BYTES)).await?;
         let head = match Label::of(&start.bytes) {
-            Ok(Label::Seal) => return None,
+            Ok(Label::Seal | Label::Sheet(_)) => return None,
             Ok(_) => bundle::head_bytes(&start.bytes).ok().map(|end| 0..end),
             Err(_) => None,
         };

@@ -15,18 +15,18 @@ use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::{Cell, Member, Reason, TermId, keys};
 use roost_protocol::health::{
-    Health, MAX_BACKLOG_BYTES, PAUSE, PEERS_FOR_A_DECISION, PEERS_RETRIES, ROUND, Round, Rules,
-    THREADS_STUCK,
+    Health, MAX_BACKLOG_BYTES, PAUSE, PEERS_ASKED_OF_STRAIN, PEERS_FOR_A_DECISION, PEERS_RETRIES,
+    ROUND, Round, Rules, STRAIN_SURVEY, THREADS_STUCK,
 };
 use tokio::sync::Notify;
 
 use super::Failover;
-use super::last_alive::{seal_if_silent, sound_out_a_silent_fleet};
 use super::seal::Leads;
 use super::seal::seal;
 use crate::cluster::envelope::ask;
 use crate::cluster::joining::{Joiner, wait_until_reachable};
 use crate::cluster::messages::{Comparison, Finish, Message};
+use crate::cluster::probe::ping;
 use crate::cluster::roster::Peer;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::store::{Sprint, Sprinter, TimeLimit};
@@ -73,6 +73,10 @@ impl Monitor {
         self.state.lock().gave_up
     }
 
+    pub fn is_strained(&self, now: Instant) -> bool {
+        self.state.lock().health.is_strained(now)
+    }
+
     pub fn is_trouble_shared(&self, now: Instant) -> bool {
         self.state.lock().health.is_trouble_shared(now)
     }
@@ -83,38 +87,26 @@ impl Monitor {
 /// would take databases, and lose them again.
 ///
 /// Each wait may last for minutes, in which another fault can begin. So they come in turn, with the
-/// sprints last, and all are repeated until they pass in one go.
+/// sprints last, and all are repeated until they pass in one go. True if it may be on one side of a split.
 pub(crate) async fn until_fit_to_join(
     failover: &Arc<Failover>,
     us: &Member,
     joiner: Joiner,
-    cut_off_from: Option<&str>,
-) {
+) -> bool {
     let Monitor { state, changed } = &failover.health;
-    let mut is_newcomer = joiner == Joiner::JustStarted;
-    let mut turned_away = || {
-        if std::mem::take(&mut is_newcomer) {
-            sound_out_a_silent_fleet(failover, us.term);
-        }
-    };
-    for attempt in 1.. {
+    let mut attempts = 0;
+    loop {
         until(changed, || failover.health.is_clear().then_some(())).await;
-        // A stall of the bucket stops renewals too, and must not let a sealed side back in.
-        if let Some(sealer) =
-            wait_until_reachable(&failover.cluster, us, joiner, cut_off_from, &mut turned_away)
-                .await
-            && !seal_if_silent(failover, &[sealer], us.term).await
-        {
-            continue;
-        }
+        let may_be_split = wait_until_reachable(&failover.cluster, us, joiner).await;
         let mut sprints = Sprint::of_every_commit(us.term);
         sprints.extend(state.lock().gave_up_over.clone());
         let run = |sprint| race(failover, sprint, Rules::TO_JOIN, PEERS_FOR_A_DECISION);
         let rounds = join_all(sprints.into_iter().map(run)).await;
         if !rounds.into_iter().any(Round::is_lost) && failover.health.is_clear() {
-            return;
+            return may_be_split;
         }
-        if attempt % JOIN_ATTEMPTS_PER_WARNING == 0 {
+        attempts += 1;
+        if attempts % JOIN_ATTEMPTS_PER_WARNING == 0 {
             tracing::warn!(
                 "a peer reaches the bucket better than this node, so it takes no databases"
             );
@@ -129,6 +121,10 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
         let asleep_since = failover.tasks.now();
         failover.tasks.sleep(ROUND).await;
         let now = failover.tasks.now();
+        if failover.store.is_link_full() || failover.service.scheduler.is_overloaded() {
+            failover.health.state.lock().health.handle_strain(now);
+        }
+        failover.cluster.metrics.strained.set(failover.health.is_strained(now).into());
         // No peer can be asked, since messages pass through those threads. And none could do worse.
         if failover.service.scheduler.standstill() >= THREADS_STUCK && has_peers(&failover) {
             record(&failover, Round::Paused, None, None);
@@ -146,7 +142,11 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
             continue;
         }
         let telling = failover.health.state.lock().sprint.clone();
-        let Some(sprint) = telling.or_else(|| choose_sprint(&failover)) else {
+        let sprint = telling.or_else(|| choose_sprint(&failover));
+        if failover.service.term().is_some() {
+            note_tick(&failover, sprint.is_some());
+        }
+        let Some(sprint) = sprint else {
             record(&failover, Round::Passed, None, None);
             continue;
         };
@@ -162,11 +162,13 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
             && !state.health.holds_back(bytes, state.races_under_way, now)
         {
             state.races_under_way += 1;
+            let last_on_time = failover.store.last_write_on_time();
+            let rules = state.health.rules_to_stay(sprint.has_failed, last_on_time, now);
             drop(state);
             last_round = now;
             let racer = failover.clone();
             failover.tasks.spawn(Runtime::Log, async move {
-                let round = race(&racer, sprint, Rules::TO_STAY, 1).await;
+                let round = race(&racer, sprint, rules, 1).await;
                 if round == Round::Passed {
                     record(&racer, Round::Passed, None, None);
                 }
@@ -176,6 +178,30 @@ pub(crate) async fn monitor(failover: Arc<Failover>) {
             });
         }
     }
+}
+
+fn note_tick(failover: &Arc<Failover>, is_overdue: bool) {
+    let (now, mut state) = (failover.tasks.now(), failover.health.state.lock());
+    state.health.handle_tick(is_overdue, now);
+    if state.health.poll_survey(now) {
+        drop(state);
+        failover.tasks.spawn(Runtime::Log, survey_strain(failover.clone()));
+    }
+}
+
+async fn survey_strain(failover: Arc<Failover>) {
+    let mut peers = failover.cluster.neighbours();
+    peers.truncate(PEERS_ASKED_OF_STRAIN);
+    let is_strained = async |peer: &Arc<Peer>| {
+        let route = peer.route();
+        let pong = ping(&failover.cluster, &peer.member, route.relay.as_deref());
+        let pong = failover.tasks.within(STRAIN_SURVEY / 2, pong).await;
+        !matches!(pong, Some(Ok(pong)) if !pong.is_strained)
+    };
+    let strained = join_all(peers.iter().map(&is_strained)).await.into_iter().filter(|&it| it);
+    let (strained, asked) = (strained.count(), peers.len());
+    tracing::debug!(strained, asked, "this node has long been behind, and asked how its peers are");
+    failover.health.state.lock().health.handle_survey(strained, asked);
 }
 
 fn has_peers(failover: &Failover) -> bool {

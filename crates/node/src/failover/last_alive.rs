@@ -1,10 +1,11 @@
-//! Sealing the peers of a node that has just started, or gave up as unwell, if all of them have fallen silent.
+//! Sealing the peers of a node that has no term, if most of them have fallen silent.
 //!
-//! Such a node has no term, and so no [watch](super::watch). It would first have to outwait its silent peers in
-//! every race and in its jury, then join, and only then begin to look at their logs. So it looks at once, and asks
-//! for the same evidence as a watcher does: no peer answers, and no log moves while this node's own writes get through.
+//! Such a node has no [watch](super::watch), and its jury would keep it out for ever. So it asks for the same
+//! evidence as a watcher does: those peers do not answer, and their logs do not move while this node's own
+//! writes get through. A stall of the bucket thus lets in no node that is cut off.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -13,8 +14,10 @@ use roost_protocol::health::Rules;
 
 use super::Failover;
 use super::seal::{Leads, seal};
+use crate::cluster::joining::{ANSWER_LIMIT, Joiner};
 use crate::cluster::probe::ping;
 use crate::cluster::roster::{NEIGHBOURS, Peer};
+use crate::runtime::tasks::unless;
 use crate::storage::store::{Sprint, Sprinter};
 use crate::wal::{Look, look};
 use crate::world::Runtime;
@@ -24,69 +27,87 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_millis(2800);
 /// A write counts for no more of that, since it may have waited out a stall, and landed just before the peers' did.
 const LONGEST_WRITE: Duration = Duration::from_millis(1400);
-/// A look costs dozens of reads, and peers that are alive behind a partition may stay so for hours.
-const LOOK_AGAIN: Duration = Duration::from_secs(10);
-/// With more peers than this it looks less often.
-const LOOKED_AT_EACH_TIME: usize = 6;
-/// It judges no more peers than this. Any others are left to its watch, or to other newcomers.
-const MOST_JUDGED: usize = NEIGHBOURS;
-/// While one of so many peers answers, the others are not pinged.
-const PINGED_FIRST: usize = 3;
+/// A living node renews its record more often than this.
+const RENEWED_WITHIN: Duration = Duration::from_millis(3500);
+/// While most of so many peers answer, the others are not pinged. In a large fleet only so many are
+/// judged, or hundreds of newcomers would do little but look at logs. The rest are left to the watch.
+const FEW: usize = 3;
 
-/// Returns once the peers have been found dead, and their seals have begun. `own` is this node's last term.
-pub(crate) async fn until_last_alive(failover: &Arc<Failover>, own: TermId) {
+/// Returns once the peers have been found dead, and their seals have begun. `own` is a term of this node's.
+pub(crate) async fn until_last_alive(failover: &Arc<Failover>, own: TermId, joiner: Joiner) {
     let Failover { cluster, tasks, .. } = &**failover;
+    // Nearly all newcomers have joined by then.
+    if joiner == Joiner::JustStarted {
+        tasks.sleep(ANSWER_LIMIT).await;
+    }
+    let mut were_alive = joiner == Joiner::WasCutOff;
     loop {
-        let mut peers = cluster.others_after(own);
-        peers.truncate(MOST_JUDGED);
-        if peers.is_empty()
-            || does_any_answer(failover, &peers[..PINGED_FIRST.min(peers.len())]).await
-            || does_any_answer(failover, &peers).await
-        {
+        let Some(silent) = if_most_are_silent(failover, own).await else {
             tasks.sleep(PING_EVERY).await;
-        } else if seal_if_silent(failover, &peers, own).await {
-            return;
-        } else {
-            tasks.sleep(LOOK_AGAIN * peers.len().div_ceil(LOOKED_AT_EACH_TIME) as u32).await;
+            continue;
+        };
+        // A look costs dozens of reads, and peers that are alive behind a partition may stay so for hours.
+        if std::mem::replace(&mut were_alive, true)
+            && unless(silent[0].over.cancelled(), until_unrenewed(failover, &silent[0]))
+                .await
+                .is_none()
+        {
+            continue;
         }
+        let judged = if cluster.roster.is_large() { FEW.min(silent.len()) } else { silent.len() };
+        let Some(dead) = leads_if_all_are_silent(failover, &silent[..judged], own).await else {
+            continue;
+        };
+        for (term, leads) in dead {
+            let sealer = failover.clone();
+            let seal = async move { seal(&sealer, term, Reason::Silent, leads).await };
+            tasks.spawn(Runtime::Log, seal);
+        }
+        cluster.forget_who_was_unreachable();
+        // Nothing that follows should wait for an answer from the dead.
+        for peer in &silent {
+            peer.unreachable.store(true, Ordering::Relaxed);
+            cluster.roster.suspect(peer);
+        }
+        return;
     }
 }
 
-/// For a process that has just started, and has failed to join. If no peer has said anything at all, it looks at
-/// their logs while it waits for its jury.
-pub(super) fn sound_out_a_silent_fleet(failover: &Arc<Failover>, own: TermId) {
-    let (peers, sealer) = (failover.cluster.others_after(own), failover.clone());
-    // Hundreds of newcomers would do little but look at logs.
-    if (1..=MOST_JUDGED).contains(&peers.len())
-        && peers.iter().all(|peer| peer.heard_at.lock().is_none())
-    {
-        failover.tasks.spawn(Runtime::Log, async move {
-            seal_if_silent(&sealer, &peers, own).await;
-        });
+/// The nearest peers that do not answer, if those are most of them.
+async fn if_most_are_silent(failover: &Failover, own: TermId) -> Option<Vec<Arc<Peer>>> {
+    let (peers, mut silent) = (failover.cluster.others_after(own), Vec::new());
+    let mut asked = 0;
+    for wanted in [FEW, NEIGHBOURS].map(|it| it.min(peers.len())) {
+        silent.extend(silent_among(failover, &peers[asked..wanted]).await);
+        asked = wanted;
+        (2 * silent.len() > asked).then_some(())?;
     }
+    Some(silent)
 }
 
-/// Begins the seals of all these `peers`, unless one answers or its log moves.
-pub(super) async fn seal_if_silent(
-    failover: &Arc<Failover>,
+async fn silent_among(
+    Failover { cluster, tasks, .. }: &Failover,
     peers: &[Arc<Peer>],
-    own: TermId,
-) -> bool {
-    let Some(dead) = leads_if_all_are_silent(failover, peers, own).await else { return false };
-    for (term, leads) in dead {
-        let sealer = failover.clone();
-        failover
-            .tasks
-            .spawn(Runtime::Log, async move { seal(&sealer, term, Reason::Silent, leads).await });
-    }
-    true
+) -> Vec<Arc<Peer>> {
+    let if_silent = async |peer: &Arc<Peer>| {
+        let pong = tasks.within(PING_EVERY, ping(cluster, &peer.member, None)).await;
+        (!matches!(pong, Some(Ok(_)))).then(|| peer.clone())
+    };
+    join_all(peers.iter().map(&if_silent)).await.into_iter().flatten().collect()
 }
 
-async fn does_any_answer(Failover { cluster, tasks, .. }: &Failover, peers: &[Arc<Peer>]) -> bool {
-    let answers = async |peer: &Arc<Peer>| {
-        matches!(tasks.within(PING_EVERY, ping(cluster, &peer.member, None)).await, Some(Ok(_)))
-    };
-    join_all(peers.iter().map(&answers)).await.contains(&true)
+async fn until_unrenewed(Failover { cluster, tasks, .. }: &Failover, peer: &Peer) {
+    let mut seen = (None, tasks.now());
+    loop {
+        let (asked, read) = (tasks.now(), cluster.read_term(peer.member.term));
+        let revision = read.await.map(|(record, _)| record.revision);
+        if revision != seen.0 {
+            seen = (revision, asked);
+        } else if asked - seen.1 >= RENEWED_WITHIN {
+            return;
+        }
+        tasks.sleep(asked + RENEWED_WITHIN / 4 - tasks.now()).await;
+    }
 }
 
 async fn leads_if_all_are_silent(
@@ -110,8 +131,10 @@ async fn leads_if_all_are_silent(
         is_silent.then(|| (term, Leads { record, look, ..Leads::default() }))
     };
     let looks = join_all((0..peers.len()).map(&look_again));
-    let (leads, has_answer) = join(looks, does_any_answer(failover, peers)).await;
-    leads.into_iter().collect::<Option<_>>().filter(|_| !has_answer)
+    let (leads, silent) = join(looks, silent_among(failover, peers)).await;
+    // A node that is cut off hears of no seals, and a log that others have sealed is silent too.
+    let is_any_open = peers.iter().any(|peer| !peer.over.is_cancelled());
+    leads.into_iter().collect::<Option<_>>().filter(|_| is_any_open && silent.len() == peers.len())
 }
 
 /// Returns once harmless requests like those of a commit have got through, one after another, for [`SILENCE`].

@@ -11,8 +11,8 @@ use futures::channel::oneshot;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, Epoch, LogRecord, PackRef, TermId, TxId, keys};
+use roost_memory::{Charge, Use};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Use};
 
 use super::Failover;
 use crate::cluster::messages::Message;

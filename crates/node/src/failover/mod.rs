@@ -2,7 +2,6 @@
 //! what its successors leave. The searches for garbage that outlives a sweep are here too.
 
 mod absence;
-mod count;
 mod erase;
 pub(crate) mod health;
 mod last_alive;
@@ -13,6 +12,7 @@ mod scrub;
 mod seal;
 mod searches;
 mod slots;
+mod split;
 mod sweep;
 mod watch;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::future::join;
 use parking_lot::Mutex;
-use roost_format::{Format, Slot, TermId, TermRecord};
+use roost_format::{Slot, TermId, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::seal::Tail;
 use roost_protocol::suspicion::Sighting;
@@ -64,11 +64,6 @@ pub(super) async fn rehearse(
 }
 
 async fn draft_last_pack(failover: &Arc<Failover>, record: &TermRecord, rehearsed: &Rehearsed) {
-    // If this node died now, the draft would stay until the term is swept. Before format 4 that could
-    // keep a deleted database's commits readable.
-    if failover.cluster.format() < Format::V4 {
-        return;
-    }
     let records = rehearsed.segments.records(record).await;
     // On a full link a false alarm would cost the suspect the bytes that it needs to clear itself.
     if !records.is_empty() && !failover.store.is_congested() {

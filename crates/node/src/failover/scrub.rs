@@ -5,13 +5,14 @@
 //! each step however large the bucket is, so a larger one only takes longer. It begins at a random
 //! place, so that neither a restart nor another node makes it repeat what was just done.
 //!
-//! It deletes nothing itself. What it finds it passes to the sweep or to the search for orphans, which
+//! It deletes only the notes of forks that have expired. What else it finds it passes to the sweep or to the search for orphans, which
 //! look again and have their own evidence.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{DatabaseName, DatabaseRecord, TermId, TermRecord, TermState, keys};
 use roost_protocol::ownership::{accounts_for, is_orphan};
@@ -24,8 +25,14 @@ use crate::timeline::deferred::FIRST_WAIT;
 const STEP: Duration = Duration::from_secs(10);
 /// Layers are by far the most, and have half of the steps.
 const TURNS: [usize; 6] = [0, 1, 0, 2, 0, 3];
+/// A fork's note lasts for days, so its deletion is in no hurry.
+const FORKS_STEP: Duration = Duration::from_secs(600);
 
 pub(crate) async fn scrub(service: Arc<Service>) {
+    join(find_garbage(service.clone()), forget_forks(&service)).await;
+}
+
+async fn find_garbage(service: Arc<Service>) {
     let mut walks = [keys::LAYERS, keys::LOGS, keys::PACKS, keys::OVERFLOWS].map(|root| {
         let after = Some(format!("{root}{:04x}", service.tasks.random() >> 48));
         Walk { root, after, listed: VecDeque::new() }
@@ -35,6 +42,17 @@ pub(crate) async fn scrub(service: Arc<Service>) {
         // A node without a term may be cut off, and has no share of the budget.
         if service.term().is_some() {
             service.tasks.within(FIRST_WAIT, walks[turn].step(&service)).await;
+        }
+    }
+}
+
+/// Goes round the notes of forks, from a random place too.
+async fn forget_forks(service: &Service) {
+    let mut after = Some(format!("{}{:04x}", keys::FORKS, service.tasks.random() >> 48));
+    loop {
+        service.tasks.sleep(FORKS_STEP).await;
+        if service.term().is_some() {
+            after = service.backend.forget_forks(after).await;
         }
     }
 }

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join3};
+use futures::future::{OptionFuture, join, join3};
 use roost_breaks::broken;
-use roost_format::{SealNote, Stored, TermId, TermRecord, TermState, keys};
+use roost_format::{Format, SealNote, Stored, TermId, TermRecord, TermState, keys};
 use roost_protocol::log::READ_LEASE_OUTLASTED;
 use roost_protocol::suspicion::Reason;
 
@@ -27,6 +27,7 @@ use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::runtime::tasks::{unless, until};
 use crate::storage::store::Written;
+use crate::timeline::{choose_heirs, copied_record, oldest_stand_in};
 use crate::wal::{Look, Remembered, look};
 use crate::world::{Condition, Runtime, Version};
 
@@ -59,6 +60,12 @@ pub(crate) struct Leads {
 pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason, leads: Leads) {
     let (began, mut steps) = (failover.tasks.now(), Steps::begin(&failover.tasks));
     let Some(known) = failover.cluster.roster.record(term) else { return };
+    let is_format_5 = failover.cluster.format() >= Format::V5;
+    let copy = (is_format_5 && !leads.is_frozen).then(|| {
+        let store = failover.store.clone();
+        let read = async move { copied_record(&store, Purpose::Lease, term).await };
+        failover.tasks.start(Runtime::Log, read)
+    });
     // The wait runs from the first sight of the newest segment, so that is not left until later.
     let sight = async {
         match leads.look {
@@ -121,6 +128,16 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
     if let Some(note) = &mut sealed.seal_note {
         note.finished_ms = Some(wall_clock_ms(failover));
     }
+    if sealed.will.awaits_heirs() {
+        sealed.will.heirs = choose_heirs(&failover.cluster, &sealed);
+    }
+    if is_format_5 {
+        sealed.incumbency.stand_ins_from_ms = oldest_stand_in(&failover.cluster, &sealed);
+    }
+    // The term has been sealed before, and an older record has been put back.
+    if let Some(Some(Some(copy))) = OptionFuture::from(copy).await {
+        sealed = TermRecord { revision: sealed.revision.max(copy.revision + 1), ..copy };
+    }
     let mut swapped = swap(failover, sealed.clone(), version).await;
     // A peer has only written down what the holder had declared.
     if let Err(Some((theirs, version))) = &swapped
@@ -128,10 +145,11 @@ pub(crate) async fn seal(failover: &Arc<Failover>, term: TermId, reason: Reason,
         && theirs.state == TermState::Sealing
     {
         sealed.revision = theirs.revision + 1;
-        swapped = swap(failover, sealed, version.clone()).await;
+        swapped = swap(failover, sealed.clone(), version.clone()).await;
     }
     if swapped.is_ok() {
         steps.end("sealed");
+        failover.service.backend.copy_heirs_soon(sealed);
         let reason = first_reason;
         let (code, took_ms) = (reason.label(), (failover.tasks.now() - began).as_millis() as u64);
         tracing::info!(%term, node = record.member.name, %reason, code, took_ms, ms = %steps, "sealed");

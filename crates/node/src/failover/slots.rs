@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::join3;
+use futures::future::{OptionFuture, join};
+use roost_breaks::broken;
 use roost_format::{Slot, TermRecord};
 use roost_protocol::seal::Tail;
 
@@ -13,8 +15,10 @@ use super::Failover;
 use super::last_pack::pack_tail;
 use super::rehearsal::Rehearsed;
 use crate::request::Damaged;
+use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::wal::taker::{Found, Taker, too_new};
+use crate::storage::doubted_times;
+use crate::wal::taker::{Found, Taker, date_before, too_new};
 use crate::wal::{self, Look, Remembered};
 use crate::world::Instant;
 
@@ -45,9 +49,20 @@ pub(super) async fn fence(
     let (read, to_pack) = oneshot::channel();
     // The slots past the sighting seldom hold anything new, so the pack does not wait for them.
     let known = knows_all_records.then(|| Vec::from_iter(found.tail.records().cloned()));
+    let earlier_date =
+        date_before(&failover.store, Purpose::Seal, &sealing, sealing.watermark).boxed().shared();
     let pack_early = async {
         let records = if let Some(all) = known { all } else { to_pack.await.unwrap_or_default() };
-        (pack_tail(failover, term, &records, draft).await, records.len())
+        // The date may be needed below. It is read beside the pack's write, which does not wait for it.
+        let read_date = async {
+            OptionFuture::from(
+                (!knows_all_records && !records.is_empty()).then(|| earlier_date.clone()),
+            )
+            .await;
+            std::future::pending::<()>().await;
+        };
+        let pack = unless(read_date, pack_tail(failover, term, &records, draft)).await;
+        (pack.expect("reading never ends"), records.len())
     };
     // A seal that loses to such a segment sees it only once all of it has been read back. Its label comes sooner.
     let mut second_sight = None;
@@ -57,10 +72,8 @@ pub(super) async fn fence(
         }
         std::future::pending::<()>().await;
     };
-    let take = join3(pack_early, taker.take_all(&mut found, read), taker.survey());
-    let ((mut last_pack, packed), (), full) =
-        unless(look_again, take).await.expect("looking never ends");
-    taker.take_beyond_a_hole(&mut found, full).await;
+    let take = join(pack_early, taker.take_all(&mut found, read));
+    let ((mut last_pack, packed), ()) = unless(look_again, take).await.expect("looking never ends");
 
     let Found { tail, newest_seen, versions } = found;
     let of_newest = second_sight.filter(|it| it.newest.map(Slot::next) == Some(tail.used_to()));
@@ -69,9 +82,20 @@ pub(super) async fn fence(
         return Err(Damaged::at(&sealing.key_of(slot))(damage));
     }
     // The sweep deletes a pack that no record names with the others.
-    if tail.records().count() > packed {
-        last_pack = pack_tail(failover, term, &Vec::from_iter(tail.records().cloned()), None).await;
-    }
+    let pack_again = async {
+        if tail.records().count() > packed {
+            let records = Vec::from_iter(tail.records().cloned());
+            last_pack = pack_tail(failover, term, &records, None).await;
+        }
+    };
+    // The holder may have died before it could check its last stamps.
+    let check_stamps = async move |tail: &Tail| {
+        let earlier = if tail.needs_an_earlier_date() { earlier_date.await } else { None };
+        if let Some(times) = tail.doubted_times(earlier).filter(|_| !broken!(ASealerDoubtsNoTime)) {
+            doubted_times::publish(&failover.store, times).await;
+        }
+    };
+    join(pack_again, check_stamps(&tail)).await;
     let (seals, losses) = (tail.seals(), tail.losses());
     let mut record = TermRecord { seals, losses, needless: Vec::new(), ..sealing };
     // Mending may yet find a cell empty behind a fence.

@@ -13,25 +13,30 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use roost_breaks::broken;
+use roost_format::catalogue::Entry;
 use roost_format::{
-    Damage, DatabaseName, Format, Slot, Stored, Subject, TermId, TermRecord, TermState, keys,
+    Damage, DatabaseName, Slot, Stored, Subject, TermId, TermRecord, TermState, keys,
 };
-use roost_protocol::custody::Newest;
+use roost_protocol::custody::{Logged, Newest};
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::sweeper;
 
 use super::erase::erase_deleted;
 use crate::cluster::membership;
 use crate::cluster::membership::mark_member;
+use crate::cluster::upgrade::has_reached;
+use crate::cluster::vouching::{remove_term, vouch};
 use crate::database;
 use crate::database::{Service, Term, orphans};
+use crate::repair::unindexed;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::{LATE_WRITES, Written};
+use crate::timeline::copied_record;
 use crate::timeline::deferred::{FIRST_WAIT, defer, defer_visits};
 use crate::wal::recovery::is_dropped;
-use crate::world::{Condition, Instant, Runtime};
+use crate::world::{Condition, Instant, Runtime, Version};
 
 /// Successors go first.
 const DELAY: Duration = Duration::from_secs(30);
@@ -117,7 +122,10 @@ impl Sweeps {
 /// Such a term had no read lease, and so no commit to pack, and every segment that it sent meets a seal.
 /// Its mark may be all that it got into the bucket, minutes after its process had died.
 fn never_served(sealed: &TermRecord) -> bool {
-    sealed.gc_intents.is_empty() && (0..WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
+    let Slot(first) = sealed.ring.first_slot();
+    sealed.gc_intents.is_empty()
+        && sealed.watermark == Slot(first)
+        && (first..first + WINDOW).all(|slot| sealed.seals.contains(&Slot(slot)))
 }
 
 /// For a term that this node went on writing for, perhaps long after it was sealed and swept.
@@ -139,6 +147,7 @@ pub(crate) async fn sweep_own(service: Arc<Service>, lost: TermId) {
 async fn sweep_for_the_last_time(service: &Arc<Service>, dead: TermId, has_served: bool) {
     let swept = try_to_sweep(service, dead).await.inspect_err(|it| report(service, dead, it));
     if let Ok(true) = swept {
+        remove_term(&service.cluster, dead);
         if has_served {
             defer(&service.backend, Subject::Term(dead), FIRST_WAIT).await;
         }
@@ -164,10 +173,11 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     if service.cluster.roster.record(dead).is_some_and(|record| !record.losses.is_empty()) {
         service.backend.mend(dead).await;
     }
-    let Some((record, version)) = service.cluster.read_term(dead).await else { return Ok(false) };
-    if record.state != TermState::Sealed {
+    let Some(found) = service.cluster.read_term(dead).await else { return Ok(false) };
+    if found.0.state != TermState::Sealed {
         return Err(Damaged::at(&keys::term(dead))(Damage::Older));
     }
+    let Some((record, version)) = close_will(service, found).await else { return Ok(false) };
     let (mut newest, mut unread) = (Newest::default(), Ok(()));
     for pack in &record.packs {
         match service.backend.recovery_logs.index(&service.store, Purpose::Cleanup, pack).await {
@@ -180,27 +190,44 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
             Err(damaged) => unread = Err(damaged),
         }
     }
-    let settle = |(name, logged)| async move {
+    has_reached(&service.cluster, Purpose::Upkeep, service.config.format).await;
+    let settle = |(name, logged @ Logged { epoch, .. })| async move {
         service.storage.after_failovers().await;
-        database::settle(service, name, dead, logged).await
+        let settled = database::settle(service, name, dead, logged).await;
+        // The dead term may not have made the epoch's entry. None is due while an heir's record lags its log.
+        let is_due = match &settled {
+            Ok(indexed) => indexed.is_some(),
+            Err(damaged) => damaged.key == keys::database(name),
+        };
+        let receipt = (is_due && !broken!(ASweepVouchesForNothing))
+            .then(|| vouch(&service.cluster, name, Entry { epoch, has_lent: false }));
+        (settled, receipt)
     };
     let settlements: Vec<_> = newest.iter().filter(|_| unread.is_ok()).map(settle).collect();
-    let settled: Vec<_> =
-        stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    let (settled, receipts): (Vec<_>, Vec<_>) =
+        stream::iter(settlements).buffer_unordered(DATABASES_AT_ONCE).unzip().await;
     let gc_intents = record.gc_intents.iter().filter(|_| !broken!(GcIntentsAreNotSearched));
-    let searches: Vec<_> = gc_intents.map(|name| orphans::remove(service, name)).collect();
-    let searched: Vec<_> =
-        stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).collect().await;
+    // A repair is in no log, and nothing fences its swap. One that lands late is found by the next sweep.
+    let search = async |name| {
+        (
+            orphans::remove(service, name).await,
+            unindexed::enter_as_stored(&service.backend, name).await,
+        )
+    };
+    let searches: Vec<_> = gc_intents.map(&search).collect();
+    let (searched, repairs): (Vec<_>, Vec<_>) =
+        stream::iter(searches).buffer_unordered(DATABASES_AT_ONCE).unzip().await;
     unread?;
     let settled = settled.into_iter().collect::<Result<Vec<_>, _>>()?;
     if let Some(loss) = record.losses.first() {
         // What is left of the segment stays where it is, for whoever comes to repair it.
         return Err(Damaged::at(&record.key_of(loss.slot))(Damage::Checksum));
     }
-    if settled.contains(&false) {
-        return Ok(false);
-    }
+    let Some(indexed) = settled.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
 
+    for receipt in receipts.into_iter().flatten().chain(indexed).chain(repairs) {
+        receipt.until_complete().await;
+    }
     // A term's few requests of its own wait for no turn. After many deaths on a short budget, its
     // last sweep would otherwise stand behind the deletes of all the others.
     let store = &service.store;
@@ -227,11 +254,33 @@ async fn try_to_sweep(service: &Arc<Service>, dead: TermId) -> Result<bool, Dama
     Ok(!searched.contains(&false))
 }
 
+/// Drops the keys of a will's sheets, which lead to data that may be deleted. No damage must hold that up, so
+/// it comes first. If nobody has needed heirs by now there are none. `None` if another swap was first.
+async fn close_will(
+    service: &Service,
+    (record, version): (TermRecord, Version),
+) -> Option<(TermRecord, Version)> {
+    if record.will.sheets.is_empty() && !record.will.awaits_heirs() {
+        return Some((record, version));
+    }
+    let mut closed = record.revised();
+    closed.will.erase_all_copies();
+    if closed.will.heirs.is_none() {
+        let copy = copied_record(&service.store, Purpose::Upkeep, record.member.term).await;
+        closed.will.heirs = Some(copy.and_then(|copy| copy.will.heirs).unwrap_or_default());
+    }
+    let (key, when) = (keys::term(record.member.term), Condition::Matches(version));
+    let written = service.store.write(Purpose::Upkeep, &key, closed.encode(), when).await;
+    let Written::Won(version) = written else { return None };
+    service.cluster.roster.learn(closed.clone());
+    Some((closed, version))
+}
+
 /// The dead term may have owed a note for any of these databases, and a replay of its log leaves none. One
 /// visit comes soon, and one after the latest time that their records can name.
 async fn leave_notes(service: &Service, names: BTreeSet<DatabaseName>) {
     let (backend, retain) = (&service.backend, service.cluster.retain());
-    if service.cluster.format() >= Format::V4 && !retain.keeps_nothing() && !names.is_empty() {
+    if !retain.keeps_nothing() && !names.is_empty() {
         let now = backend.clock.now();
         for due in [now, retain.expiry_of(now)] {
             defer_visits(backend, names.iter().cloned().collect(), due + retain.step()).await;

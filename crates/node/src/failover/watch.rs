@@ -6,23 +6,23 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::{join, join_all, join4, maybe_done, select};
+use futures::future::{join, join_all, join3, join4, maybe_done, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use roost_format::{TermId, TermState};
+use roost_format::TermId;
 use roost_protocol::progress::Reading;
+use roost_protocol::sides::Ruling;
 use roost_protocol::suspicion;
 use roost_protocol::suspicion::{
-    LongestPause, MAJORITY_GOES_FIRST, Probe, RANK_STEP, Reason, Suspicion, Tiebreak, WATCHERS,
-    ZONE_REACH,
+    LongestPause, Probe, RANK_STEP, Reason, Suspicion, WATCHERS, ZONE_REACH,
 };
 
 use super::Failover;
-use super::count::{Counts, Sides};
 use super::rehearsal::{Rehearsed, rehearse};
 use super::rescue::see_seals_through;
 use super::seal::{Leads, seal};
+use super::split::Split;
 use crate::cluster::envelope::ask;
 use crate::cluster::messages::Message;
 use crate::cluster::probe::{HEAD_START, padded_ping, padded_probe, padding_for, ping, probe};
@@ -55,27 +55,10 @@ struct Watcher {
     tasks: Tasks,
     wal: Arc<Wal>,
     failover: Arc<Failover>,
-    counts: Counts,
+    split: Split,
     /// The terms that it is looking into, or is sealing as a result.
     busy: Mutex<BTreeSet<TermId>>,
     longest_pause: Arc<Mutex<LongestPause>>,
-    /// Held by the one inquiry that seals for a minority.
-    carrying_on: tokio::sync::Mutex<()>,
-}
-
-/// What an inquiry knows of a split of the fleet.
-struct Split {
-    tiebreak: Tiebreak,
-    /// The latest count, if it found that this node's side is a minority whose turn has come.
-    minority: Option<Arc<Sides>>,
-    /// Some count has found this node on a smaller side.
-    was_outnumbered: bool,
-}
-
-enum Verdict {
-    Seal(Reason, Box<Leads>),
-    /// This node's side is no majority, and is to seal all the others.
-    CarryOn(Reason, Arc<Sides>),
 }
 
 impl Watcher {
@@ -94,20 +77,19 @@ impl Watcher {
     }
 }
 
-pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>) {
+pub(crate) async fn watch(failover: Arc<Failover>, wal: Arc<Wal>, may_be_split: bool) {
     let watcher = Watcher {
         id: wal.id,
         tasks: wal.tasks.clone(),
+        split: Split::new(&failover.cluster, &wal, may_be_split),
         wal,
         failover,
-        counts: Counts::default(),
         busy: Mutex::default(),
         longest_pause: Arc::default(),
-        carrying_on: tokio::sync::Mutex::default(),
     };
     let rescues =
         see_seals_through(&watcher.failover, watcher.id, &watcher.busy, || read_gap(&watcher));
-    join(keep_inquiring(&watcher), rescues).await;
+    join3(keep_inquiring(&watcher), rescues, watcher.split.keep_reviewing()).await;
 }
 
 /// Keeps one inquiry going for each term that is watched or suspected.
@@ -163,7 +145,7 @@ async fn keep_inquiring(watcher: &Watcher) {
 
 /// Seals that begin together have sent most of their requests before they hear of each other, so a count serves too.
 fn expect_seals(watcher: &Watcher, being_sealed: usize) {
-    let seals = being_sealed.max(watcher.counts.lately_missing(watcher.tasks.now()));
+    let seals = being_sealed.max(watcher.split.lately_missing());
     watcher.failover.store.expect_seals(seals);
 }
 
@@ -222,36 +204,12 @@ fn is_our_turn(watcher: &Watcher, subject: &Peer, since: Instant) -> bool {
 async fn look_into(watcher: &Watcher, peer: Arc<Peer>) {
     let verdict = unless(peer.over.cancelled(), gather_evidence(watcher, &peer)).await.flatten();
     peer.suspected.store(false, Ordering::Relaxed);
-    match verdict {
-        Some(Verdict::Seal(reason, leads)) => {
-            seal(&watcher.failover, peer.member.term, reason, *leads).await;
-        }
-        Some(Verdict::CarryOn(reason, sides)) => carry_on(watcher, reason, &sides.theirs).await,
-        None => {}
+    if let Some((reason, leads)) = verdict {
+        seal(&watcher.failover, peer.member.term, reason, *leads).await;
     }
 }
 
-/// Seals all the other sides for a minority.
-///
-/// Other minorities may be about to do the same. So each begins with the lowest term, and only the node that
-/// wins that swap goes on. It then seals the rest at once: one by one, it could leave a side that no client
-/// reaches as the majority of those that are still open.
-async fn carry_on(watcher: &Watcher, reason: Reason, theirs: &[TermId]) {
-    let (failover, roster) = (&watcher.failover, &watcher.failover.cluster.roster);
-    let Ok(_alone) = watcher.carrying_on.try_lock() else { return };
-    let Some(lowest) = theirs.iter().min().and_then(|&term| roster.peer(term)) else { return };
-    let (first, seal) = (lowest.member.term, |term| seal(failover, term, reason, Leads::default()));
-    let seal_the_rest = async {
-        lowest.over.cancelled().await;
-        let note = roster.record(first).and_then(|record| record.seal_note.clone());
-        if note.is_some_and(|note| note.by == failover.config.name) {
-            join_all(theirs.iter().copied().filter(|&term| term != first).map(seal)).await;
-        }
-    };
-    join(Box::pin(seal(first)), seal_the_rest).await;
-}
-
-async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
+async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<(Reason, Box<Leads>)> {
     let (failover, subject) = (&watcher.failover, peer.member.term);
     // A peer that answers is left to its watchers. In a stall, everyone would look into everyone.
     let is_cleared = |found| match found {
@@ -272,10 +230,6 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
     }
     let (start, pause) = (progress(), watcher.longest_pause.lock().get(began));
     let suspicion = Mutex::new(Suspicion::new(first, start).allowing_for(pause));
-    let tiebreak = Tiebreak::new(watcher.id, subject, began);
-    let is_padded = padding_for(&failover.cluster, peer) > 0;
-    let tiebreak = if is_padded { tiebreak.found_late() } else { tiebreak };
-    let split = Mutex::new(Split { tiebreak, minority: None, was_outnumbered: false });
     let (rehearsed, (tell_newest, newest)) = (Rehearsed::default(), oneshot::channel());
     let rehearsal = async {
         if let (Probe::Unreachable, Ok(Some(newest))) = (first, newest.await) {
@@ -285,7 +239,7 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
     };
     // Whoever answers at its address now, or was asked to take over, is the first in line.
     if first == Probe::Gone && peer.member.address == failover.config.address {
-        return Some(Verdict::Seal(Reason::Gone, Box::default()));
+        return Some((Reason::Gone, Box::default()));
     }
     let line_opens = if first.is_over() { began + RANK_STEP } else { began };
 
@@ -305,9 +259,8 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
             // Silence will convict a dead peer, and a slow one will answer. Among many, that is waited for.
             let is_due = !watcher.is_in_a_large_fleet() || suspicion.lock().has_log_moved();
             if is_due && is_our_turn(watcher, peer, began) && suspicion.lock().is_unreachable() {
-                let count = is_outnumbered(watcher, peer, &split, start);
-                let (outnumbered, ()) = join(count, ask_who_hears(watcher, peer, &suspicion)).await;
-                suspicion.lock().handle_count(outnumbered);
+                let count = count_sides(watcher, peer, &suspicion, first_asked);
+                join(count, ask_who_hears(watcher, peer, &suspicion)).await;
             }
             watcher.tasks.sleep(count_gap(watcher)).await;
         }
@@ -349,22 +302,16 @@ async fn gather_evidence(watcher: &Watcher, peer: &Peer) -> Option<Verdict> {
                 let verdict = suspicion.lock().verdict(progress(), failover.config.lease);
                 match verdict {
                     Some(Reason::Refusing)
-                        if !refuses_alone(watcher, peer, &split, start).await =>
+                        if !refuses_alone(watcher, peer, &suspicion, first_asked).await =>
                     {
                         watcher.tasks.sleep(count_gap(watcher) / 2).await;
                     }
                     // With any other verdict the log has moved on since the last look.
                     Some(reason @ (Reason::Silent | Reason::Unleased)) => {
                         let leads = Leads { rehearsed: rehearsed.clone(), ..leads };
-                        return Some(Verdict::Seal(reason, leads.into()));
+                        return Some((reason, leads.into()));
                     }
-                    Some(reason @ (Reason::Isolated | Reason::Refusing)) => {
-                        return Some(match split.lock().minority.take() {
-                            Some(sides) => Verdict::CarryOn(reason, sides),
-                            None => Verdict::Seal(reason, Box::default()),
-                        });
-                    }
-                    Some(reason) => return Some(Verdict::Seal(reason, Box::default())),
+                    Some(reason) => return Some((reason, Box::default())),
                     None => {}
                 }
                 let may_look =
@@ -492,15 +439,16 @@ async fn listen_to_log(watcher: &Watcher, peer: &Peer, suspicion: &Mutex<Suspici
     Leads { record, look: Some(Look { sighting, ..found }), ..Leads::default() }
 }
 
-/// Whether a peer refuses connections while most of the fleet takes them. It is asked once more after the
+/// Whether a peer refuses connections, and this node's side is the one that carries on. It is asked once more after the
 /// others have answered, since a firewall of our own may have been lifted between its probe and theirs.
 async fn refuses_alone(
     watcher: &Watcher,
     peer: &Peer,
-    split: &Mutex<Split>,
-    start: Reading,
+    suspicion: &Mutex<Suspicion>,
+    since: Instant,
 ) -> bool {
-    is_outnumbered(watcher, peer, split, start).await
+    let ruling = count_sides(watcher, peer, suspicion, since).await;
+    (ruling == Ruling::Unbeatable || suspicion.lock().do_counts_agree())
         && matches!(probe(&watcher.failover.cluster, peer).await, Probe::Refused | Probe::Gone)
 }
 
@@ -508,57 +456,30 @@ fn count_gap(watcher: &Watcher) -> Duration {
     if watcher.is_in_a_large_fleet() { watcher.paced(PING_EVERY * 2) } else { PING_EVERY }
 }
 
-/// Whether this node is on the larger side and `subject` on the other. The inquiry began at `start`.
-async fn is_outnumbered(
+/// Whether this node's side should seal `subject`, which has been out of its reach `since` then.
+async fn count_sides(
     watcher: &Watcher,
     subject: &Peer,
-    split: &Mutex<Split>,
-    start: Reading,
-) -> bool {
+    suspicion: &Mutex<Suspicion>,
+    since: Instant,
+) -> Ruling {
+    let (cluster, mut ruling) = (&watcher.failover.cluster, Ruling::No);
     // Answers come through the threads that are behind, so their silence may be our own.
-    if watcher.failover.service.scheduler.load() == CpuLoad::Lagging {
-        return false;
-    }
-    // All get pings as large as the subject's, or a node whose own path drops those would blame each in turn.
-    let (cluster, term) = (&watcher.failover.cluster, subject.member.term);
-    let padding = padding_for(cluster, subject);
-    // A sample may leave it out.
-    let ask_subject = async {
-        if watcher.is_in_a_large_fleet() {
-            padded_probe(cluster, subject, padding).await;
-        }
-    };
-    let (sides, ()) = join(watcher.counts.count(cluster, watcher.id, padding), ask_subject).await;
-    expect_seals(watcher, 0);
-    let Sides { ours, theirs } = &*sides;
-    split.lock().minority = None;
-    let is_majority = suspicion::is_majority(ours, theirs);
-    let wins = if ours.len() == 1 && *theirs == [term] {
-        split.lock().tiebreak.is_our_turn(*cluster.demand.lock(), watcher.tasks.now())
-    } else if is_majority || watcher.is_in_a_large_fleet() {
-        // In a large fleet a count is only a sample, and a majority may need long for its seals.
-        !ours.contains(&term) && !subject.is_reachable() && is_majority
-    } else {
-        let now = watcher.tasks.now();
-        // Peers that reach this node have no reason to seal it, and neither can they while the bucket stalls.
-        let is_heard = |&it: &TermId| {
-            cluster.roster.silence_of(it, now).is_some_and(|it| it < MAJORITY_GOES_FIRST)
+    if watcher.failover.service.scheduler.load() < CpuLoad::Lagging {
+        // All get pings as large as the subject's, or a node whose own path drops those would blame each in turn.
+        let (padding, is_alive) = (padding_for(cluster, subject), suspicion.lock().has_log_moved());
+        // A large fleet's count leaves no mark on it, and may leave it out.
+        let ask_subject = async {
+            if watcher.is_in_a_large_fleet() {
+                padded_probe(cluster, subject, padding).await;
+            }
         };
-        let could_be_sealed = !theirs.iter().any(is_heard)
-            && watcher.wal.log.progress().progress_since(start) >= MAJORITY_GOES_FIRST;
-        let demand = *cluster.demand.lock();
-        let split = &mut *split.lock();
-        let carries_on = split.tiebreak.is_our_minoritys_turn((ours, theirs), demand, now)
-            && could_be_sealed
-            && theirs.contains(&term)
-            && suspicion::may_carry_on(ours.len(), theirs.len());
-        (split.minority, split.was_outnumbered) = (carries_on.then(|| sides.clone()), true);
-        carries_on
-    };
-    // A smaller side may only seem to have become the majority, having heard of others' seals before its own.
-    let may_be_sealed = split.lock().was_outnumbered;
-    wins && (!may_be_sealed
-        || cluster.read_term(watcher.id).await.is_some_and(|(own, _)| own.state == TermState::Open))
+        (ruling, ()) = join(watcher.split.rule(padding, since, is_alive), ask_subject).await;
+        expect_seals(watcher, 0);
+    }
+    let ruling = if subject.is_reachable() { Ruling::No } else { ruling };
+    suspicion.lock().handle_count(ruling != Ruling::No, watcher.tasks.now());
+    ruling
 }
 
 fn read_gap(watcher: &Watcher) -> Duration {

@@ -196,6 +196,7 @@ impl Ledgers for Frontend {
             body: r#"{"requests":[]}"#.into(),
             idempotency_key: None,
             read: None,
+            leasing: None,
         };
         Box::pin(async move { self.request(request, None).await.is_ok() })
     }
@@ -364,7 +365,7 @@ impl Frontend {
         name: DatabaseName,
     ) -> Result<Vec<Value>, Failure> {
         let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
-        let found = self.measure(&account, None, None).await?;
+        let found = self.measure(&account, (None, false), None).await?;
         let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
         let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
         Ok([SET, SETTLE].map(|sql| statement(sql, row(&entry))).into())
@@ -404,6 +405,7 @@ async fn send(
         body: json!({ "requests": requests }).to_string().into(),
         idempotency_key: None,
         read: None,
+        leasing: None,
     };
     let reply = frontend.request(request, None).await.map_err(|failure| match failure {
         Failure::Damaged(why) => Failure::Damaged(format!(

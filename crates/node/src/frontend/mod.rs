@@ -1,37 +1,37 @@
-//! What a node does for its own clients, wherever their databases are: routing and transfers.
+//! What a node does for its own clients, wherever their databases are: routing, waits and ledgers.
 
+pub(crate) mod admin;
+pub(crate) mod changes;
 pub(crate) mod door;
-pub(crate) mod files;
+pub(crate) mod due;
 pub(crate) mod ledger;
 mod router;
-mod verdicts;
 mod waits;
 
-use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roost_engine::Caller;
+use roost_engine::{Caller, Course};
 use roost_format::v1::FormerKey;
-use roost_format::{RequestKey, TxId};
+use roost_format::{Format, RequestKey, TxId};
+use roost_protocol::leases::Leasing;
 use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::tuning::cpu::REFUSAL_DELAY;
 
 use self::door::{Arrival, Door};
-use self::files::{Space, Turns};
-use self::verdicts::Verdicts;
 use crate::cluster::Cluster;
 use crate::cluster::admin::Keys;
 use crate::cluster::messages::{Outcome, Sql, Work};
-use crate::cluster::policy::Policy;
+use crate::cluster::upgrade::notice_as_of;
 use crate::config::Config;
 use crate::database::Service;
+use crate::policy::Policy;
 use crate::request::{Description, Failure, KeyStamp, ReadMode, Request, Response};
 use crate::runtime::scheduler::Admission;
 use crate::runtime::tasks::Tasks;
 use crate::storage::store::Store;
-use crate::world::{Disk, Instant};
+use crate::world::Instant;
 
 pub(crate) struct Frontend {
     config: Arc<Config>,
@@ -40,9 +40,6 @@ pub(crate) struct Frontend {
     cluster: Arc<Cluster>,
     service: Arc<Service>,
     policy: Arc<Policy>,
-    space: Arc<Space>,
-    transfers: Turns,
-    verdicts: Verdicts,
     audits: ledger::Audits,
     pub door: Arc<Door>,
     /// The requests that are inside.
@@ -52,7 +49,7 @@ pub(crate) struct Frontend {
 }
 
 impl Frontend {
-    pub fn new(service: &Arc<Service>, disk: Arc<dyn Disk>) -> Arc<Self> {
+    pub fn new(service: &Arc<Service>) -> Arc<Self> {
         let frontend = Arc::new(Self {
             config: service.config.clone(),
             tasks: service.tasks.clone(),
@@ -60,11 +57,8 @@ impl Frontend {
             cluster: service.cluster.clone(),
             service: service.clone(),
             policy: service.policy.clone(),
-            space: Space::new(disk, service.tasks.clone()),
-            transfers: Turns::default(),
-            verdicts: Verdicts::default(),
             audits: Mutex::default(),
-            door: Door::new(service.cluster.clone(), service.memory.clone()),
+            door: Door::new(service.clone()),
             clients: Admission::default(),
             pauses: Mutex::default(),
             waits: waits::Waits::default(),
@@ -96,22 +90,28 @@ impl Frontend {
     async fn send(
         self: &Arc<Self>,
         request: &Request,
-        mut arrival: Arrival,
+        arrival: Arrival,
     ) -> Result<Outcome, Failure> {
         self.check_not_paused(request.caller)?;
-        let name = &request.name;
-        let account = Account { tenant: request.tenant.clone(), database: name.clone() };
+        // It is made twice, or the task would have room for it both here and in the journey.
+        let account = || Account { tenant: request.tenant.clone(), database: request.name.clone() };
         // Its body is charged by whoever read it.
-        let holder = self.service.memory.holder(&account);
-        let _inside = {
-            let body = &request.body;
-            let admit = pin!(self.clients.admit_sql(&self.tasks, &holder, body, 0, body.len()));
-            Arrival::unless_it_waits(Some(&mut arrival), admit).await?
-        };
+        let holder = self.service.memory.holder(&account());
+        let (course, body_bytes) = (Course::of(&request.body), request.body.len());
+        let _inside = self.clients.admit_sql(&self.tasks, &holder, course, 0, body_bytes).await?;
+        if let Some(leasing) = &request.leasing {
+            Box::pin(self.check_leasing(leasing, request.caller)).await?;
+        }
         let keys = self.request_keys(request.idempotency_key.as_deref());
         let former_key =
             keys.former.map(|key| FormerKey::new(key, request.endpoint as u64, &request.body));
-        let read = request.read.unwrap_or(self.config.reads);
+        let read = match request.read.unwrap_or(self.config.reads) {
+            ReadMode::Provisional if self.cluster.format() < Format::V5 => ReadMode::Witnessed,
+            read => read,
+        };
+        if read == ReadMode::Provisional && course == Course::Step {
+            self.tasks.hurry();
+        }
         let sql = Sql {
             caller: request.caller,
             endpoint: request.endpoint,
@@ -119,8 +119,29 @@ impl Frontend {
             key: keys.current,
             key_is_clients: request.idempotency_key.is_some(),
             strict: read != ReadMode::Quick,
+            course,
         };
-        router::route(self, account, (Work::Sql(sql), read), former_key, arrival).await
+        let work = match &request.leasing {
+            None => Work::Sql(sql),
+            Some(leasing) => Work::Leased(sql, leasing.clone()),
+        };
+        router::route(self, account(), (work, read), former_key, arrival).await
+    }
+
+    async fn check_leasing(&self, leasing: &Leasing, caller: Caller) -> Result<(), Failure> {
+        if caller.read_only && !matches!(leasing, Leasing::Under(_)) {
+            let message = "This token is read-only, so it may take no timer, nor take, renew or release a lease.";
+            return Err(Failure::bad_request(Failure::FORBIDDEN, message));
+        }
+        self.need_format_5("A lease or a timer").await
+    }
+
+    /// Fails unless the fleet has that format, of which this node may not have heard yet.
+    async fn need_format_5(&self, what: &str) -> Result<(), Failure> {
+        let noticed = notice_as_of(&self.cluster, self.tasks.now());
+        let noticed = self.tasks.within(self.config.patience / 4, noticed).await;
+        noticed.ok_or_else(|| Failure::retry("This node cannot reach the bucket"))?;
+        if self.cluster.format() < Format::V5 { Err(Failure::needs_format_5(what)) } else { Ok(()) }
     }
 
     async fn reply(
@@ -129,7 +150,7 @@ impl Frontend {
         arrived: Instant,
     ) -> Result<Response, Failure> {
         match routed {
-            Ok(Outcome::Reply(body, txid)) => Ok(Response { body, txid }),
+            Ok(Outcome::Reply(body, txid, fence)) => Ok(Response { body, txid, fence }),
             Ok(_) => Err(Failure::unknown("The database's owner gave a senseless answer")),
             Err(refusal @ Failure::Overloaded(_)) => {
                 // A fifth either way, so that a crowd does not come back together.
@@ -141,22 +162,47 @@ impl Frontend {
         }
     }
 
+    /// What a repeat under the key would be told, or else `CANCELLED`, which all later copies are told too.
+    pub async fn settle(
+        self: &Arc<Self>,
+        account: &Account,
+        caller: Caller,
+        key: &str,
+    ) -> Result<Response, Failure> {
+        if caller.read_only {
+            let message =
+                "This token is read-only, so none of its requests can have changed anything.";
+            return Err(Failure::bad_request(Failure::FORBIDDEN, message));
+        }
+        self.check_not_paused(caller)?;
+        self.need_format_5("Settling a key").await?;
+        let _inside =
+            self.clients.admit(&self.tasks, &self.service.memory.holder(account), 0, 0).await?;
+        let work = (Work::Settle(caller, self.request_keys(Some(key)).current), ReadMode::Strict);
+        match router::route(self, account.clone(), work, None, Arrival::at(self.tasks.now()))
+            .await?
+        {
+            Outcome::Reply(body, txid, fence) => Ok(Response { body, txid, fence }),
+            _ => Err(Failure::unknown("The database's owner gave a senseless answer")),
+        }
+    }
+
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(
         self: &Arc<Self>,
         account: &Account,
         read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
-        Ok(Some(self.measure(account, None, read).await?).filter(|found| found.exists))
+        Ok(Some(self.measure(account, (None, false), read).await?).filter(|found| found.exists))
     }
 
     async fn measure(
         self: &Arc<Self>,
         account: &Account,
-        after: Option<TxId>,
+        (after, is_for_a_tail): (Option<TxId>, bool),
         read: Option<ReadMode>,
     ) -> Result<Description, Failure> {
-        let work = (Work::Describe { after }, read.unwrap_or(self.config.reads));
+        let work = (Work::Describe { after, is_for_a_tail }, read.unwrap_or(self.config.reads));
         match router::route(self, account.clone(), work, None, Arrival::at(self.tasks.now())).await
         {
             Ok(Outcome::Described(description)) => Ok(description),
@@ -182,7 +228,7 @@ impl Frontend {
     }
 
     /// See [`Request::idempotency_key`].
-    fn request_keys(&self, clients: Option<&str>) -> Keys {
+    pub fn request_keys(&self, clients: Option<&str>) -> Keys {
         let mut lines = clients.into_iter().flat_map(|text| text.split('\n'));
         Keys { current: self.request_key(lines.next()), former: lines.next().map(FormerKey::hash) }
     }

@@ -1,16 +1,18 @@
 //! Takes a client's request to the database's owner, and holds on to it through a failover.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use roost_breaks::broken;
-use roost_engine::continues_a_stream;
+use roost_engine::Course;
 use roost_format::v1::FormerKey;
 use roost_format::{TermId, TermState};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::cpu::{Feedback, Lane};
-use roost_protocol::scheduler::tuning::cpu::PATIENT_AFTER;
+use roost_protocol::scheduler::cpu::Feedback;
+use roost_protocol::scheduler::tickets::{Entry, Origin, Sender, hash_of};
+use roost_protocol::scheduler::tuning::cpu::{PATIENT_AFTER, TARGET_WAIT};
 
 use super::Frontend;
 use super::door::Arrival;
@@ -19,11 +21,10 @@ use crate::cluster::envelope::ask;
 use crate::cluster::messages::{Addressee, Call, Ending, Message, Outcome, Work};
 use crate::cluster::probe::{note_overdue, ping};
 use crate::cluster::roster::{Peer, Route};
-use crate::database::{Origin, owner_is_stalled};
+use crate::database::{self, owner_is_stalled};
 use crate::replies::key_is_busy;
 use crate::request::{Failure, ReadMode};
-use crate::runtime::scheduler::{Place, Throttle};
-use crate::runtime::tasks::unless;
+use crate::runtime::tasks::{poll_cold, unless};
 use crate::world::{BoxFuture, CallError, Instant, Line, Runtime};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -78,15 +79,26 @@ struct Journey<'a> {
     next: Hop,
     /// Once an attempt has ended in doubt, no refusal may be passed on as "not executed".
     in_doubt: Vec<Doubt>,
-    /// Where it went, by which lane if it had a place, and when.
-    attempt_under_way: Option<(Arc<Throttle>, Option<Lane>, Instant)>,
+    /// Where its call is, and since when.
+    under_way: Option<(Arc<Peer>, Instant)>,
+    /// When the first copy of its request came, as far as any owner has said.
+    first: Instant,
+    /// The last owner that it went to wants a ticket.
+    was_sent_back: bool,
 }
 
 impl Drop for Journey<'_> {
     fn drop(&mut self) {
         self.frontend.cluster.demand.lock().under_way -= 1;
-        if let Some((throttle, place, began)) = &self.attempt_under_way {
-            throttle.note_abandoned(&self.account, *place, *began, self.frontend.tasks.now());
+        let (Some((peer, began)), Some(sql)) = (&self.under_way, self.work.sql()) else { return };
+        let now = self.frontend.tasks.now();
+        if peer.hall.note_abandoned(*began, now) {
+            self.frontend.door.open_hall(peer);
+        }
+        // A backlog has begun since its call left, and its retry is older than all of that.
+        if self.arrival.ticket.is_none() && peer.hall.is_open() {
+            let hash = self.arrival.hash.unwrap_or_else(|| hash_of(&sql.body, false));
+            peer.hall.note_left(None, Origin::of(&self.account, hash, now - self.first), false);
         }
     }
 }
@@ -111,16 +123,19 @@ pub(crate) fn route(
         work,
         read,
         former_key,
+        first: arrival.at,
         arrival,
         void_at: now + patience.saturating_sub(VOID_EARLY),
         next: Hop::Home { not: None },
         in_doubt: Vec::new(),
-        attempt_under_way: None,
+        under_way: None,
+        was_sent_back: false,
     };
     async move {
         let travel = async {
             let ended = journey.travel().await;
-            if ended.is_err() && !journey.in_doubt.is_empty() {
+            let can_commit = !matches!(journey.work, Work::Describe { .. });
+            if ended.is_err() && can_commit && !journey.in_doubt.is_empty() {
                 // The client may look next, and no copy must be able to commit after that.
                 std::future::pending::<()>().await;
             }
@@ -128,7 +143,7 @@ pub(crate) fn route(
         };
         match frontend.tasks.within(patience, travel).await {
             Some(ended) => ended,
-            None if journey.in_doubt.is_empty() && journey.attempt_under_way.is_none() => {
+            None if journey.in_doubt.is_empty() && journey.under_way.is_none() => {
                 Err(unreachable_owner())
             }
             None => Err(Failure::unknown("The database's owner did not answer in time")),
@@ -157,13 +172,13 @@ impl Journey<'_> {
                 {
                     return Err(Failure::retry("This node cannot dial its peers, so use another"));
                 }
-                let place = self.wait_if_throttled(&peer).await?;
+                let entry = self.wait_at_the_door(&peer).await?;
                 // An owner that has started since a key was removed cannot tell it from a new one.
                 if let Some(caller) = self.work.caller() {
                     self.frontend.policy.authorize(caller, Some(&self.account.tenant))?;
                 }
                 let is_doubt_fenced = self.in_doubt.iter().all(|it| self.is_fenced(it.term));
-                let outcome = self.attempt(&peer, place).await;
+                let outcome = self.attempt(&peer, entry).await;
                 if let Outcome::SentBack = outcome {
                     if self.time_to_wait().is_zero() {
                         return Err(too_busy());
@@ -234,7 +249,7 @@ impl Journey<'_> {
                     }
                 }
             }
-            self.arrival.place = None;
+            self.arrival.ticket = None;
             let reserve = if self.in_doubt.is_empty() { LAST_ATTEMPT } else { VOID_EARLY };
             if self.frontend.tasks.now() + reserve > self.void_at + VOID_EARLY {
                 return Err(refusal.unwrap_or_else(unreachable_owner));
@@ -273,44 +288,68 @@ impl Journey<'_> {
         (self.void_at - self.frontend.tasks.now()).saturating_sub(self.frontend.config.patience / 4)
     }
 
-    async fn wait_if_throttled(&mut self, peer: &Peer) -> Result<Option<Place>, Failure> {
-        if let Some(place) = self.arrival.place.take().filter(|it| it.is_in(&peer.throttle)) {
-            return Ok(Some(place));
-        }
-        let (tasks, now) = (&self.frontend.tasks, self.frontend.tasks.now());
+    async fn wait_at_the_door(&mut self, peer: &Arc<Peer>) -> Result<Entry, Failure> {
+        let (tasks, was_sent_back) =
+            (&self.frontend.tasks, std::mem::take(&mut self.was_sent_back));
+        self.arrival.ticket.take_if(|ticket| !ticket.is_in(&peer.hall));
         // Those that are held back may be waiting for the transaction that this request would end.
-        let may_wait = || matches!(&self.work, Work::Sql(sql) if !continues_a_stream(&sql.body));
-        let Some(lane) = peer
-            .throttle
-            .narrowed_lane(&self.account, self.arrival.is_retry, now)
-            .filter(|_| may_wait())
-        else {
-            return Ok(None);
+        let Some(sql) = self.work.sql().filter(|sql| sql.course == Course::New) else {
+            return Ok(Entry::Exempt);
         };
-        self.frontend.door.note_narrowed(lane, now);
-        let (patient_in, longest) = (self.arrival.at + PATIENT_AFTER - now, self.time_to_wait());
-        let place = peer.throttle.place(tasks, lane, &self.account, patient_in, longest);
-        match place.await {
-            // It has the rest of its time to see the stall end, and is otherwise told that the bucket is at fault.
-            None if peer.throttle.is_stalled(tasks.now()) => Ok(None),
-            place => place.map(Some).ok_or_else(too_busy),
+        if self.arrival.ticket.is_none() {
+            match self.next {
+                _ if was_sent_back => {}
+                Hop::Guessed(_) => return Ok(Entry::Exempt),
+                _ if !peer.hall.needs_ticket(&self.account.tenant) => return Ok(Entry::Direct),
+                _ => {}
+            }
+            let sender = Sender { account: self.account.clone(), read_only: sql.caller.read_only };
+            let origin =
+                (*self.arrival.hash.get_or_insert_with(|| hash_of(&sql.body, false)), self.first);
+            self.arrival.ticket =
+                self.frontend.door.take_ticket(peer, sender, origin, Duration::ZERO);
+        }
+        let is_out_of_action = || peer.hall.is_stalled() || !peer.hall.is_owner_busy(tasks.now());
+        // Boxed, or every request's task would have room for it.
+        match Box::pin(self.until_called()).await {
+            Some(entry) => Ok(entry),
+            // It has the rest of its time to see a stall or a failover end, and is otherwise told what is at fault.
+            None if is_out_of_action() && self.arrival.ticket.take().is_some() => Ok(Entry::Exempt),
+            None => Err(too_busy()),
         }
     }
 
-    async fn attempt(&mut self, peer: &Peer, mut place: Option<Place>) -> Outcome {
-        let (lane, mut feedback) = (place.as_ref().map(|it| it.lane), Feedback::default());
-        self.attempt_under_way = Some((peer.throttle.clone(), lane, self.frontend.tasks.now()));
-        let outcome = Place::keep_for(&mut place, pin!(self.call(peer, &mut feedback))).await;
-        self.attempt_under_way = None;
-        // Any other call has not been in the owner's queue, and says nothing of that.
-        if matches!(outcome, Outcome::Reply(..)) || !feedback.waited.max(feedback.used).is_zero() {
-            peer.throttle.note(&self.frontend.tasks, &self.account, feedback, lane);
+    async fn until_called(&mut self) -> Option<Entry> {
+        let (tasks, longest) = (&self.frontend.tasks, self.time_to_wait());
+        let at_first = (self.arrival.at + PATIENT_AFTER - tasks.now()).min(longest);
+        let ticket = self.arrival.ticket.as_mut()?;
+        if let Some(entry) = tasks.within(at_first, poll_fn(|it| ticket.poll_call(it))).await {
+            return Some(entry);
         }
-        // An owner that is cut off alone will soon be replaced, and nothing should be held back for it.
-        if matches!(&outcome, Outcome::Failed(why) if *why == owner_is_stalled())
-            && !self.frontend.service.is_serving()
-        {
-            peer.throttle.note_stall(lane, self.frontend.tasks.now());
+        ticket.note_patient();
+        tasks.within(longest - at_first, poll_fn(|it| ticket.poll_call(it))).await
+    }
+
+    async fn attempt(&mut self, peer: &Arc<Peer>, entry: Entry) -> Outcome {
+        let mut feedback = Feedback::default();
+        self.under_way = Some((peer.clone(), self.frontend.tasks.now()));
+        let outcome = self.call(peer, entry, &mut feedback).await;
+        self.under_way = None;
+        peer.hall.note_answer(self.frontend.tasks.now());
+        if let Some(ticket) = self.arrival.ticket.take() {
+            self.first = ticket.first;
+            ticket.end();
+        }
+        self.was_sent_back = match &outcome {
+            Outcome::SentBack => true,
+            // An owner that is cut off alone will soon be replaced, and nothing should be held back for it.
+            Outcome::Failed(why @ Failure::Retry(_)) => {
+                *why == owner_is_stalled() && !self.frontend.service.is_serving()
+            }
+            _ => false,
+        };
+        if self.was_sent_back || feedback.waited > TARGET_WAIT {
+            peer.hall.note_busy(self.frontend.tasks.now());
         }
         if let Outcome::TermOver = outcome {
             self.frontend.cluster.roster.suspect(peer);
@@ -318,7 +357,7 @@ impl Journey<'_> {
         outcome
     }
 
-    async fn call(&self, peer: &Peer, feedback: &mut Feedback) -> Outcome {
+    async fn call(&self, peer: &Peer, entry: Entry, feedback: &mut Feedback) -> Outcome {
         let is_local = peer.member.address == self.frontend.config.address;
         let call = Call {
             name: self.account.database.clone(),
@@ -330,7 +369,10 @@ impl Journey<'_> {
             needs_confirmation: is_local || !self.frontend.service.is_serving(),
             former_key: self.former_key.map(Box::new),
             waits_after: self.work.waits_after().map(Box::new),
+            is_for_a_tail: matches!(self.work, Work::Describe { is_for_a_tail: true, .. }),
             read: Some(self.read),
+            particulars: self.work.caller().map(|caller| caller.particulars).unwrap_or_default(),
+            entry,
         };
         if is_local {
             let outcome;
@@ -356,18 +398,22 @@ struct LocalCall<'a> {
 
 impl<'a> LocalCall<'a> {
     fn begin(frontend: &'a Frontend, term: TermId, call: Call) -> Self {
-        let may_run_on = matches!(&call.work, Work::Sql(sql)
-            if sql.key_is_clients || continues_a_stream(&sql.body));
+        let may_run_on =
+            call.work.sql().is_some_and(|sql| sql.key_is_clients || sql.course != Course::New);
         let ((_line, hang_up), service) = (Line::open(), frontend.service.clone());
         let work = async move {
             let mut feedback = Feedback::default();
-            (service.serve(term, call, Origin::Here(hang_up), &mut feedback).await, feedback)
+            (
+                service.serve(term, &call, database::Origin::Here(hang_up), &mut feedback).await,
+                feedback,
+            )
         };
         Self { frontend, work: Some(Box::pin(work)), may_run_on, _line }
     }
 
     async fn end(mut self) -> (Outcome, Feedback) {
-        let ended = self.work.as_mut().expect("it has not ended").await;
+        let work = self.work.as_mut().expect("it has not ended");
+        let ended = poll_fn(|context| poll_cold(work, context)).await;
         self.work = None;
         ended
     }
@@ -399,7 +445,7 @@ async fn forward(
     {
         return Outcome::TermOver;
     }
-    let bytes = if let Work::Sql(sql) = &call.work { sql.body.len() } else { 0 };
+    let bytes = call.work.sql().map_or(0, |sql| sql.body.len());
     let asked = frontend.tasks.now();
     let sent = ask(&frontend.cluster, &peer.member, route.relay.as_deref(), &Message::Call(call));
     let mut sent = pin!(sent);

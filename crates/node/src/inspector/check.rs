@@ -5,17 +5,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use roost_format::keys::Shard;
 use roost_format::{
-    Damage, DatabaseName, DatabaseRecord, FleetRecord, IdempotencyBlock, LayerRef, PackRef, TermId,
-    keys,
+    AtHome, Damage, DatabaseName, DatabaseRecord, FleetRecord, IdempotencyBlock, LayerRef, PackRef,
+    TermId, keys,
 };
 use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
-use crate::cluster::policy::FirstRead;
+use crate::policy::FirstRead;
 use crate::request::Damaged;
 use crate::storage::record::{has_marker, read_record};
-use crate::wal::recovery::index_of;
+use crate::storage::{catalogue, index};
+use crate::wal::recovery::{index_of, read_term};
 use crate::world::Condition;
 
 const PAGES_PER_READ: usize = 512;
@@ -41,7 +43,7 @@ impl Inspector {
         if !self.check_fleet_record().await? {
             return Ok(false);
         }
-        crate::cluster::settings::read_unless_lost(&self.store, &self.tasks).await?;
+        crate::settings::read_unless_lost(&self.store, &self.tasks).await?;
         FirstRead::attempt(&self.store, &self.tasks).await.map(|_| true)
     }
 
@@ -55,6 +57,25 @@ impl Inspector {
         match self.store.read::<FleetRecord>(WHY, keys::FLEET).await? {
             None if has_records => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
             found => Ok(found.is_some()),
+        }
+    }
+
+    /// Checks one part of the catalogue. Returns the names that it vouches for and that [`Self::names`] may lack,
+    /// since their records are not listed.
+    pub async fn check_catalogue(&self, part: Shard) -> Result<Vec<DatabaseName>, Damaged> {
+        self.store.layout().await;
+        match self.store.catalogue.exists() {
+            true => catalogue::unlisted_names(&self.store, WHY, part).await,
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// Checks the index's head and its timers. A reader of the feed checks each batch for itself.
+    pub async fn check_index(&self) -> Result<(), Damaged> {
+        self.store.layout().await;
+        match self.store.catalogue.exists() {
+            true => index::making::check(&self.store, WHY).await,
+            false => Ok(()),
         }
     }
 
@@ -96,7 +117,16 @@ impl Inspector {
         // A record that cannot be read is reported with its database.
         let (record, when) = read_record(&self.store, WHY, name).await.ok()?;
         let custody = Custody::of(logged, term, (when != Condition::Absent).then_some(&record));
-        custody.map_err(Damaged::at(&keys::database(name))).err()
+        let damage = custody.err()?;
+        // An heir logs commits of an epoch that the record does not bear yet.
+        if let Some(owner) = record.owner.filter(|_| logged.epoch == record.epoch.next())
+            && read_term(&self.store, WHY, owner)
+                .await
+                .is_ok_and(|it| it.heir_of(&record) == Some(term))
+        {
+            return None;
+        }
+        Some(Damaged::at(&keys::database(name))(damage))
     }
 
     async fn check_pack(&self, pack: &PackRef, newest: &mut Newest) -> Result<(), Damaged> {
@@ -166,6 +196,17 @@ impl Inspector {
         name: &DatabaseName,
         layer: &LayerRef,
     ) -> Result<(), Damaged> {
+        let (home, object) = layer.at_home(name);
+        self.check_layer_at(&keys::layer(&home, object.id), layer).await
+    }
+
+    /// Reads all of a layer whose first part has this `key`.
+    pub async fn check_layer_at(&self, key: &str, layer: &LayerRef) -> Result<(), Damaged> {
+        let damage_at = |offset: u64, damage| {
+            let (part, _) =
+                layer.locate(offset..offset + 1).next().expect("the last part has no end");
+            Damaged { key: keys::numbered_part(key, part.number), damage }
+        };
         let check_head = |head: &Bytes| {
             let index = layer.index(head)?;
             check_idempotency_records(&layer.idempotency_records(head)?)?;
@@ -174,10 +215,9 @@ impl Inspector {
             }
             Ok(index)
         };
-        let check_head =
-            |head: &Bytes| check_head(head).map_err(Damaged::at(&keys::layer_at(name, layer, 0)));
+        let check_head = |head: &Bytes| check_head(head).map_err(|it| damage_at(0, it));
         let head = 0..layer.head_bytes();
-        let index = self.store.read_layer(WHY, name, layer, head, check_head).await?;
+        let index = self.store.read_object(WHY, key, layer.object(), head, check_head).await?;
         let check = async |first: usize| {
             let positions = first..index.page_count().min(first + PAGES_PER_READ);
             let span = index.place(positions.clone());
@@ -185,11 +225,10 @@ impl Inspector {
                 positions.clone().try_for_each(|position| {
                     let place = index.place(position..position + 1);
                     let page = part(bytes, &span, &place).and_then(|it| index.verify(position, it));
-                    let key = || keys::layer_at(name, layer, place.start);
-                    page.map(drop).map_err(|damage| Damaged { key: key(), damage })
+                    page.map(drop).map_err(|damage| damage_at(place.start, damage))
                 })
             };
-            self.store.read_layer(WHY, name, layer, span.clone(), check_pages).await
+            self.store.read_object(WHY, key, layer.object(), span.clone(), check_pages).await
         };
         let firsts = (0..index.page_count()).step_by(PAGES_PER_READ);
         stream::iter(firsts).map(&check).buffered(READS_AT_ONCE).try_collect().await

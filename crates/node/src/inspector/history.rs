@@ -8,14 +8,15 @@ use roost_format::{DatabaseName, DatabaseRecord, FleetRecord, Format, LayerRef, 
 
 use super::{Inspector, StoredState, WHY};
 use crate::request::{Damaged, Extent, Failure};
-use crate::storage::history::{HistoryReader, InMemory};
+use crate::storage::history::{HistoryReader, InMemory, Past};
 use crate::storage::record::read_record;
 
 impl Inspector {
     /// How far back the database can be restored.
     pub async fn history(&self, latest: &StoredState) -> Result<Extent, Failure> {
         let fleet = self.store.read::<FleetRecord>(WHY, keys::FLEET).await?;
-        if latest.record.life.is_none() && fleet.is_none_or(|(it, _)| it.format < Format::V4) {
+        if latest.record.life_key().is_none() && fleet.is_none_or(|(it, _)| it.format < Format::V4)
+        {
             return Err(Failure::no_history());
         }
         let (record, cutoff) = (&latest.record, self.reader(&latest.record).cutoff().await);
@@ -33,7 +34,12 @@ impl Inspector {
     ) -> Result<StoredState, Failure> {
         let newest = self.history(&latest).await?.newest;
         let (record, now) = (&latest.record, self.tasks.wall_clock().into());
-        let from = (record.clone(), record.history());
+        let doubted = match (point, record.owner) {
+            (Point::At(_), Some(owner)) => self.log(owner).await?.doubted_times(&self.store).await,
+            _ => None,
+        };
+        let past = Past { doubted, ..Past::of(record) };
+        let from = (record.clone(), &past);
         let record = self
             .reader(record)
             .state_at(&self.tasks, from, point, now, |_| Ok(InMemory::default()))
@@ -50,7 +56,7 @@ impl Inspector {
         })
     }
 
-    pub(crate) async fn has_sound_history(&self, name: &DatabaseName) -> bool {
+    pub async fn has_sound_history(&self, name: &DatabaseName) -> bool {
         let Ok((record, _)) = read_record(&self.store, WHY, name).await else { return false };
         Box::pin(self.check_history(&record)).await.is_ok()
     }

@@ -9,7 +9,7 @@ use roost_format::{DatabaseName, PAGE_BYTES, RecordHead, Summary, TermId, TxId, 
 use serde::{Deserialize, Serialize};
 
 use super::{Inspector, StoredState, WHY};
-use crate::request::Failure;
+use crate::request::{Damaged, Failure};
 use crate::runtime::tasks::Tasks;
 use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{PAGE_KEYS, Store};
@@ -103,7 +103,7 @@ pub struct Names {
 
 impl Names {
     /// Joins two pages that begin at the same place. The result ends where the shorter one does.
-    pub(crate) fn union(self, other: Self, layout: Layout) -> Self {
+    fn union(self, other: Self, layout: Layout) -> Self {
         let order = |name: &DatabaseName| layout.stored(&keys::database(name)).into_owned();
         let end_of = |page: &Self| page.names.last().filter(|_| !page.is_last).map(order);
         let end = [&self, &other].into_iter().filter_map(end_of).min();
@@ -117,7 +117,7 @@ impl Names {
 
 impl Inspector {
     /// It has no time limit, since one name may need a whole log read, and a second try would be no faster.
-    pub async fn list(&self, query: &ListingQuery) -> Listing {
+    pub async fn list(&self, query: &ListingQuery) -> Result<Listing, Damaged> {
         let settle = |name, doubt| async move {
             if doubt == Doubt::MayBeDeleted {
                 return Some(Entry { is_listed: true, is_in_doubt: true });
@@ -136,8 +136,8 @@ impl Inspector {
             &mut listing,
             || self.tasks.now() >= until,
         )
-        .await;
-        listing
+        .await?;
+        Ok(listing)
     }
 
     /// Creation markers are listed too, since one may be all that is left of a record.
@@ -177,7 +177,9 @@ pub(crate) async fn list<F: Future<Output = Option<bool>>, R: Future>(
     let work = async {
         let mut now = None;
         if query.idle.is_some() {
-            now = Some(store.get(WHY, &keys::term(term?), Some(0..1)).await?.date?);
+            let read = async { store.get(WHY, &keys::term(term?), Some(0..1)).await?.date };
+            let Some(date) = read.await else { return Ok(false) };
+            now = Some(date);
         }
         fill(store, query, now, settle, release_if_dead, &mut listing, || tasks.now() >= until)
             .await
@@ -185,7 +187,7 @@ pub(crate) async fn list<F: Future<Output = Option<bool>>, R: Future>(
     // With the hash first, even one name takes a listing of every shard, and the node's budget may be small.
     let limit = if store.layout().await == Layout::HashFirst { 3 * PAGE_TIME } else { PAGE_TIME };
     let filled = tasks.within(limit.min(deadline - tasks.now()), work).await;
-    if filled.flatten().is_none() && listing.next == query.after {
+    if filled.transpose()? != Some(true) && listing.next == query.after {
         return Err(Failure::retry(
             "The bucket is too slow or too busy to be listed, or the owner of a database that is \
              being created or deleted has not answered",
@@ -285,7 +287,7 @@ async fn exists(store: &Store, name: &DatabaseName, head: &RecordHead) -> Result
     }
 }
 
-/// `None` if it stopped at a name that `settle` could not. `is_enough` is asked before each further round of listings.
+/// False if it stopped at a name that `settle` could not. `is_enough` is asked before each further round of listings.
 async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
     store: &Store,
     query: &ListingQuery,
@@ -294,7 +296,7 @@ async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
     release_if_dead: impl Fn(DatabaseName, TermId) -> R,
     listing: &mut Listing,
     is_enough: impl Fn() -> bool,
-) -> Option<()> {
+) -> Result<bool, Damaged> {
     let (settle, release_if_dead) = (&settle, &release_if_dead);
     let horizon = query.idle.map(|idle| store_time.unwrap_or_default().saturating_sub(idle));
     let judge = |(name, listed): (DatabaseName, Listed)| async move {
@@ -317,16 +319,17 @@ async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
         let found = listing.databases.len();
         // Most of another round would not fit.
         if scan.must_list() && found >= ListingQuery::MAX_LIMIT / 2 {
-            return Some(());
+            return Ok(true);
         }
         let wanted = query.limit.saturating_sub(found).saturating_mul(seen) / found.max(1);
         // Rounds grow by steps, so that a small budget still ends one in time. If each name takes a read,
         // the time is up after a few thousand.
         let reads_most = (query.long || !query.deleted) && found > seen / 2;
-        let Some(mut names) = scan.next(wanted.min(if reads_most { seen } else { 8 * seen })).await
+        let Some(mut names) =
+            scan.next(wanted.min(if reads_most { seen } else { 8 * seen })).await?
         else {
             listing.next = None;
-            return Some(());
+            return Ok(true);
         };
         seen += names.len();
         let Some((end, _)) = names.last().cloned() else { continue };
@@ -334,7 +337,7 @@ async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
         let at_once = HEADS_AT_ONCE.min(query.limit);
         let mut judged = stream::iter(names).map(judge).buffered(at_once);
         while let Some(judgement) = judged.next().await {
-            let (details, is_in_doubt, name) = judgement?;
+            let Some((details, is_in_doubt, name)) = judgement else { return Ok(false) };
             listing.in_doubt.extend(is_in_doubt.then(|| name.clone()));
             listing.databases.extend(details.is_some().then(|| name.clone()));
             if let Some(all) = &mut listing.details {
@@ -342,12 +345,12 @@ async fn fill<F: Future<Output = Option<Entry>>, R: Future>(
             }
             listing.next = Some(name);
             if listing.databases.len() >= query.limit {
-                return Some(());
+                return Ok(true);
             }
         }
         listing.next = Some(end);
         if scan.must_list() && is_enough() {
-            return Some(());
+            return Ok(true);
         }
     }
 }

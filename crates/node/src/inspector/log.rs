@@ -6,14 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use roost_format::{
-    Damage, DatabaseRecord, LogRecord, Slot, TermId, TermRecord, TermState, bundle, keys,
+    Damage, DatabaseRecord, DoubtedTimes, LogRecord, Slot, TermId, TermRecord, TermState, bundle,
+    keys,
 };
 use roost_protocol::seal::Tail;
 
 use super::{Inspector, WHY};
 use crate::request::Damaged;
+use crate::storage::store::Store;
+use crate::timeline::copied_record;
 use crate::wal::recovery::{Reading, Unreadable, read_term};
-use crate::wal::{Survey, behind_fence, is_free, seal_for};
+use crate::wal::taker::date_before;
+use crate::wal::{behind_fence, is_free, seal_for};
 use crate::world::{Condition, Instant};
 
 const SLOTS_AT_ONCE: usize = 64;
@@ -46,6 +50,12 @@ impl Log {
     pub fn despite_losses(&self) -> Self {
         let record = TermRecord { losses: Vec::new(), ..self.record.clone() };
         Self { record, tail: self.tail.clone(), as_of: self.as_of }
+    }
+
+    /// What a sealer would publish.
+    pub async fn doubted_times(&self, store: &Store) -> Option<DoubtedTimes> {
+        let tail = self.tail.as_ref()?;
+        tail.doubted_times(date_before(store, WHY, &self.record, tail.watermark()).await)
     }
 
     /// The segments that are damaged or gone.
@@ -130,9 +140,12 @@ impl Inspector {
         }
     }
 
-    async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
+    pub(super) async fn read_log(&self, term: TermId) -> Result<Log, Damaged> {
         let as_of = self.tasks.now();
-        let record = read_term(&self.store, WHY, term).await?;
+        let mut record = read_term(&self.store, WHY, term).await?;
+        if record.will.heirs.is_none() && self.store.catalogue.exists() {
+            record = copied_record(&self.store, WHY, term).await.unwrap_or(record);
+        }
         if record.state >= TermState::Fenced {
             return Ok(Log { record, tail: None, as_of });
         }
@@ -154,32 +167,27 @@ impl Inspector {
                 .await
                 .map(|(object, _)| object);
             if found.is_none() && listed.binary_search(&key).is_ok() {
-                return (slot, Bytes::new());
+                return (slot, (Bytes::new(), None));
             }
             match found {
                 Some(held) if !is_free(term, slot, Some(&held)) => {
-                    (slot, behind_fence(&self.store, WHY, record, slot, held).await.bytes)
+                    let content = behind_fence(&self.store, WHY, record, slot, held).await;
+                    (slot, (content.bytes, content.date))
                 }
-                free => (slot, seal_for(record, slot, &Condition::of(free))),
+                free => (slot, (seal_for(record, slot, &Condition::of(free)), None)),
             }
         };
-        // Otherwise a whole window of cells that were removed would pass for the end of the log.
-        let survey = Survey { store: &self.store, why: WHY, record, is_free: &|_| false };
-        let full = [survey.listed(&listed), survey.second_round().await].concat();
-        let reads = stream::iter(full).map(&read).buffer_unordered(SLOTS_AT_ONCE);
-        let (mut contents, mut read_twice) =
-            (reads.collect::<BTreeMap<_, _>>().await, BTreeSet::new());
-        // A fence leaves seals far beyond the end.
-        let seal = bundle::seal();
-        let furthest = contents.iter().rfind(|(_, it)| **it != seal).map(|(&slot, _)| slot);
+        let (mut contents, mut read_twice) = (BTreeMap::new(), BTreeSet::new());
         loop {
-            let mut tail = Tail::new(term, record.ring, record.watermark, furthest);
-            contents.iter().for_each(|(&slot, content)| tail.handle_content(slot, content));
+            let mut tail = Tail::new(term, record.ring, record.watermark, None);
+            for (&slot, (content, date)) in &contents {
+                tail.handle_dated_content(slot, content, *date);
+            }
             while let open @ [_, ..] = &tail.open_slots()[..] {
                 let mut reads =
                     stream::iter(open.to_vec()).map(&read).buffer_unordered(SLOTS_AT_ONCE);
                 while let Some((slot, content)) = reads.next().await {
-                    tail.handle_content(slot, &content);
+                    tail.handle_dated_content(slot, &content.0, content.1);
                     contents.insert(slot, content);
                 }
             }

@@ -9,15 +9,20 @@ mod history;
 mod listing;
 mod log;
 mod outline;
+mod timers;
+mod witnesses;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use quick_cache::UnitWeighter;
+use roost_breaks::broken;
+use roost_format::keys::Shard;
 use roost_format::{
-    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PartId, TermId, TxId, keys,
+    AtHome, Damage, DatabaseName, DatabaseRecord, LayerId, PAGE_BYTES, PartId, TermId, TermRecord,
+    TxId, keys,
 };
 use roost_protocol::scheduler::Account;
 
@@ -27,17 +32,20 @@ pub use self::listing::{Details, Listing, ListingQuery, Names};
 use self::log::Log;
 pub(crate) use self::outline::outline;
 pub use self::outline::{Holder, LayerOutline, Outline};
+use self::witnesses::LoggedEpochs;
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::Metrics;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
 use crate::storage::cache;
+use crate::storage::catalogue::look_up;
+use crate::storage::catalogue::stand_in::{LastTxIds, last_txids};
 use crate::storage::pages::{READ_AHEAD_BYTES, StoredPages, Stretch, unpack_all};
-use crate::storage::record::{read_record, replay};
+use crate::storage::record::{hold_against, read_record, read_record_however_old, replay};
 use crate::storage::store::Store;
 use crate::wal::PASSED_OVER_FOR;
-use crate::wal::recovery::RecoveryLogs;
+use crate::wal::recovery::{Reading, RecoveryLogs};
 use crate::world::{Bucket, Condition, Host, Instant, Version};
 
 /// Nothing here is as pressing as a client's request.
@@ -49,10 +57,12 @@ const STATE_TRIES: usize = 20;
 /// It sees every commit that was acknowledged before it was made, and only durable ones.
 /// As a node does, it tries each request until the bucket answers.
 pub struct Inspector {
-    pub(crate) tasks: Tasks,
-    pub(crate) store: Arc<Store>,
-    pub(crate) recovery_logs: RecoveryLogs,
+    pub tasks: Tasks,
+    pub store: Arc<Store>,
+    pub recovery_logs: RecoveryLogs,
     logs: cache::Memory<TermId, Arc<Log>, UnitWeighter>,
+    /// It is locked while the logs are read.
+    logged_epochs: tokio::sync::Mutex<Option<Arc<LoggedEpochs>>>,
 }
 
 /// A database at one transaction.
@@ -68,12 +78,17 @@ pub struct StoredState {
     /// If it was chosen by a point: the transaction that was the latest then.
     chosen_at: Option<TxId>,
     /// Of the stored record that it was worked out from.
-    pub(crate) version: Version,
+    pub version: Version,
 }
 
 impl StoredState {
     pub fn exists(&self) -> bool {
         self.record.exists_with(self.record.page_count)
+    }
+
+    /// False if its record names an owner, whose write may land after its request has got a 504.
+    pub fn is_settled(&self) -> bool {
+        self.record.owner.is_none()
     }
 
     /// Whether it was [asked for](Inspector::state_at), so that no later state can stand in for it.
@@ -101,6 +116,7 @@ impl Inspector {
             tasks,
             recovery_logs: RecoveryLogs::default(),
             logs: cache::new(LOGS_KEPT, LOGS_KEPT as u64, UnitWeighter),
+            logged_epochs: Default::default(),
         }
     }
 
@@ -115,21 +131,36 @@ impl Inspector {
 
     /// `None` if the name has never been used.
     pub async fn state(&self, name: &DatabaseName) -> Result<Option<StoredState>, Damaged> {
-        self.state_as_of(name, Instant::default()).await
+        self.state_as_of(name, Instant::default(), None).await
     }
 
     /// The same, with at least the commits that were durable at `time`. A log may have to be read again.
-    pub(crate) async fn state_as_of(
+    /// A caller that has what is [`vouched`](Self::vouched) for the name as of that time gives it, and saves the look-up.
+    pub async fn state_as_of(
         &self,
         name: &DatabaseName,
         time: Instant,
+        vouched: Option<roost_format::catalogue::Entry>,
     ) -> Result<Option<StoredState>, Damaged> {
-        match self.replayed(name, time, |log| log).await? {
-            Some(state) if state.is_superseded => {
-                Err(Damaged::at(&keys::database(name))(Damage::Older))
-            }
-            state => Ok(state),
+        let logged = Box::pin(self.logged_epochs(time)).await;
+        let testimony = match vouched {
+            Some(_) => Ok(vouched),
+            None => look_up(&self.store, WHY, name).await,
+        };
+        let (mut last, mut as_of) = (None, logged.ended);
+        if testimony.is_err() {
+            let find = |txids: &LastTxIds| txids.get(name).copied();
+            (last, as_of) =
+                last_txids(&self.store, Shard::of_name(name), as_of, find).boxed().await;
         }
+        let state = self.replayed(name, as_of.max(logged.ended), |log| log).await?;
+        if state.as_ref().is_some_and(|it| it.is_superseded || Some(it.record.txid) < last) {
+            return Err(Damaged::at(&keys::database(name))(Damage::Older));
+        }
+        for witness in [Ok(logged.of(name)), testimony] {
+            hold_against(&self.store, &witness, name, state.as_ref().map(|it| &it.record))?;
+        }
+        Ok(state)
     }
 
     /// The same, but if the record is known to be an older copy, or its log may have lost commits, a
@@ -149,9 +180,23 @@ impl Inspector {
     ) -> Result<Option<StoredState>, Damaged> {
         // A log drops what a checkpoint has taken, so the record must be the newer of the two.
         let mut older_log: Option<Arc<Log>> = None;
+        // The owner that the record names, if its will has heirs.
+        let mut testator: Option<(Arc<Log>, Arc<TermRecord>)> = None;
         for _ in 0..STATE_TRIES {
-            let (mut record, when) = read_record(&self.store, WHY, name).await?;
+            let (mut record, when) = read_record_however_old(&self.store, WHY, name).await?;
             let Condition::Matches(version) = when else { return Ok(None) };
+            if let Some((log, sealed)) = &testator
+                && let Some(heir) = sealed.heir_of(&record)
+                && !sealed.superseded.includes(&record)
+                && !broken!(AnInspectorOverlooksHeirs)
+                && let how = Reading::of_a_command(&self.store, WHY)
+                && let Err(damaged) =
+                    self.recovery_logs.pass_on(how, sealed, heir, &mut record).await
+            {
+                self.is_stale(log, &damaged).await?.then_some(()).ok_or(damaged)?;
+                (testator, older_log) = (None, None);
+                continue;
+            }
             let Some(owner) = record.owner else {
                 return Ok(Some(StoredState {
                     record,
@@ -180,7 +225,11 @@ impl Inspector {
                     version,
                 }));
             }
-            older_log = Some(as_read(self.log_as_of(owner, as_of).await?));
+            let log = as_read(self.log_as_of(owner, as_of).await?);
+            if log.record.heir_of(&record).is_some() {
+                testator = Some((log.clone(), Arc::new(log.record.clone())));
+            }
+            older_log = Some(log);
         }
         Err(Damaged::at(&keys::database(name))(Damage::Changing))
     }
@@ -222,7 +271,7 @@ impl Inspector {
         }
     }
 
-    pub(crate) async fn has_dropped(&self, name: &DatabaseName, layer: LayerId) -> bool {
+    pub async fn has_dropped(&self, name: &DatabaseName, layer: LayerId) -> bool {
         read_record(&self.store, WHY, name).await.is_ok_and(|(now, _)| !now.names(layer))
     }
 }

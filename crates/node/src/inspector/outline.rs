@@ -22,6 +22,10 @@ pub struct Outline {
     /// Its owner has announced a deletion, whose last write may be on its way to the bucket.
     #[serde(skip)]
     pub is_being_deleted: bool,
+    /// False if it has an owner. A write that got a 504 may then be on its way to the bucket, and to
+    /// this look that is the same as one that was lost.
+    #[serde(default)]
+    pub settled: bool,
     pub owner: Option<Holder>,
     pub epoch: Epoch,
     pub revision: u64,
@@ -92,6 +96,7 @@ pub(crate) async fn outline(store: &Store, name: &DatabaseName) -> Result<Outlin
         key: store.respell(&keys::database(name)),
         deleted: !record.exists_with(record.page_count),
         is_being_deleted: record.owner.is_some() && record.head().announces_deletion(),
+        settled: record.owner.is_none(),
         owner,
         epoch: record.epoch,
         revision: record.revision,

@@ -1,8 +1,8 @@
 //! Keeping requests from applying twice after a [salvage](super::salvage) has lost idempotency records.
 //!
 //! The lack of a record then proves nothing: the request may be new, or a repeat of one that the
-//! backup already holds. Only its client knows. So the replacement leaves a *notice*, which is an
-//! idempotency record itself and lasts as long as those that were lost would have. While it does, a
+//! backup already holds. Only its client knows. So the replacement leaves a *notice*, which lasts
+//! as long as the records that were lost would have. While it does, a
 //! write under a client's key is refused, and told a *stamp* that did not exist before the loss. A key
 //! that begins with that stamp was made afterwards, so its records are all here. A client that knows
 //! its request to be new sends it again under such a key. A node knows the same of a request
@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_format::{
-    Age, CreationMarker, Damage, DatabaseRecord, Epoch, Format, IdempotencyBlock,
-    IdempotencyRecord, RequestKey, Verdicts,
+    Age, CreationMarker, Damage, DatabaseRecord, Epoch, IdempotencyBlock, IdempotencyRecord,
+    LostKeys, RequestKey, Verdicts,
 };
-use roost_protocol::idempotency::LIFETIME;
+use roost_protocol::idempotency::{LIFETIME, has_expired};
 use roost_protocol::scheduler::Account;
 
 use super::write_off::read_marker;
@@ -40,11 +40,7 @@ const NOTE_RENEWED_AFTER: Duration = Duration::from_secs(60);
 ///
 /// A transaction is called lost only while the record of its commit would still be kept. So the
 /// database is also made older than that for every baton there is, but not for the records that are left.
-pub(super) fn leave_notice(
-    backend: &Backend,
-    record: &mut DatabaseRecord,
-    jumped_to: Option<Epoch>,
-) {
+pub(super) fn age_past_every_baton(record: &mut DatabaseRecord, jumped_to: Option<Epoch>) {
     // Each jump is by more epochs than a database is ever awake for seconds.
     let past_the_unknown = Duration::from_secs(jumped_to.map_or(0, |epoch| epoch.0));
     let older_by = past_the_unknown.saturating_sub(record.age.0).max(LIFETIME * 2);
@@ -52,9 +48,19 @@ pub(super) fn leave_notice(
     for Age(age) in ages.chain([&mut record.age]) {
         *age = age.saturating_add(older_by);
     }
-    let written_ms = backend.clock.now().since_1970().as_millis() as u64;
-    let notice = IdempotencyRecord::new(NOTICE, written_ms, Bytes::new());
-    record.idempotency_records.push(IdempotencyBlock::pack(&[notice], record.age));
+}
+
+/// For the record that the same replacement writes. Format 4 keeps the notice as an idempotency record.
+pub(super) fn leave_notice(backend: &Backend, record: &mut DatabaseRecord) {
+    let (at, age) = (backend.clock.now(), record.age);
+    match record.additions_mut() {
+        Some(additions) => additions.folded.lost_keys = Some(LostKeys { at, age }),
+        None => {
+            let notice =
+                IdempotencyRecord::new(NOTICE, at.since_1970().as_millis() as u64, Bytes::new());
+            record.idempotency_records.push(IdempotencyBlock::pack(&[notice], age));
+        }
+    }
 }
 
 /// For a request whose key has no record. `Some` is what it must be told in place of a commit.
@@ -68,11 +74,15 @@ pub(crate) async fn refusal(
     if key.is_made_up() && !call.is_in_doubt {
         return Ok(None);
     }
-    let Some(notice) = finder.read(timeline.look_up(NOTICE).map(|it| it.kept), NOTICE).await?
-    else {
-        return Ok(None);
+    let is_live = |lost: &LostKeys| !has_expired(lost.age, timeline.age(backend.tasks.now()));
+    let written_ms = match timeline.lost_keys().filter(is_live) {
+        Some(lost) => lost.at.since_1970().as_millis() as u64,
+        None => match finder.read(timeline.look_up(NOTICE).map(|it| it.kept), NOTICE).await? {
+            Some(notice) => notice.request,
+            None => return Ok(None),
+        },
     };
-    let (written, stamp) = (Duration::from_millis(notice.request), notice.request as u32);
+    let (written, stamp) = (Duration::from_millis(written_ms), written_ms as u32);
     let age = backend.clock.now().since_1970().saturating_sub(written);
     // A client that has sent only one copy would take a stamp as leave to send another.
     let refusal = || if call.is_in_doubt { in_doubt() } else { keys_lost_for(age, stamp) };
@@ -96,8 +106,7 @@ fn in_doubt() -> Failure {
 /// What takes the place of a creation marker that is lost. That may have said that forks share the layers.
 pub(super) fn marker_with_notice(backend: &Backend) -> CreationMarker {
     let replacements = vec![(NOTICE, backend.clock.now().since_1970().as_secs())];
-    let verdicts =
-        Verdicts { has_lent: backend.cluster.format() >= Format::V4, ..Verdicts::default() };
+    let verdicts = Verdicts { has_lent: true, ..Verdicts::default() };
     CreationMarker { replacements, verdicts, ..CreationMarker::default() }
 }
 

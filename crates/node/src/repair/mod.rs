@@ -15,6 +15,7 @@ mod lost_owner;
 mod remains;
 mod salvage;
 pub(crate) mod sound_commits;
+pub(crate) mod unindexed;
 mod write_off;
 
 pub(crate) use self::salvage::{Salvager, Wreck};

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use roost_format::catalogue::Entry;
 use roost_format::v1::FormerKey;
-use roost_format::{CreationMarker, Damage, DatabaseRecord, Epoch, Stored, TxId, keys};
+use roost_format::{CreationMarker, Damage, DatabaseRecord, Epoch, Format, Stored, TxId, keys};
 use roost_protocol::idempotency::IdempotencyIndex;
 use roost_protocol::ownership::{begin_epoch, predecessor};
 use roost_protocol::scheduler::Account;
@@ -11,16 +12,23 @@ use roost_protocol::scheduler::Account;
 use super::write_off::{changing, is_sealed, read_marker, write_off};
 use super::{lost_keys, lost_owner, sound_commits};
 use crate::cluster::admin::{Answer, Contents, Replacement};
-use crate::cluster::policy::Policy;
+use crate::cluster::indexing;
+use crate::cluster::keepers::Receipt;
+use crate::cluster::vouching::vouch;
+use crate::policy::Policy;
 use crate::replies::{Finder, Found, Identity, KeyUse, replacements};
 use crate::request::{Damaged, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::steps::Steps;
+use crate::storage::catalogue::look_up;
+use crate::storage::catalogue::stand_in::least_epoch;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 use crate::storage::record::{is_from_a_backup, is_marked};
 use crate::storage::store::Written;
-use crate::timeline::{Backend, NewContents, Spill, Writer, announce_deletion_if, inherit, marker};
+use crate::timeline::{
+    Backend, NewContents, Spill, Writer, announce_deletion_if, announce_in_front, inherit, marker,
+};
 use crate::wal::recovery::Unreadable;
 use crate::world::{Condition, Version};
 
@@ -31,6 +39,8 @@ const LEAST_JUMP: u64 = 1 << 30;
 pub(super) struct Remains {
     pub record: DatabaseRecord,
     when: Condition,
+    /// An epoch that the catalogue knows it to have reached.
+    vouched: Epoch,
     lost: Lost,
     /// A layer that cannot be read has idempotency records that have not expired.
     lacks_keys: bool,
@@ -61,17 +71,21 @@ pub(super) struct Jump {
 }
 
 impl Remains {
-    /// `None` if the name has no record and no marker, so that the damage is not the database's own.
+    /// `None` if the name has no record, no marker and no entry, so that the damage is not the database's own.
     pub async fn find(writer: &Writer, account: &Account) -> Result<Option<Self>, Failure> {
         let (backend, name, why) = (&writer.backend, &account.database, Purpose::Client(account));
         let (key, written) = (keys::database(name), backend.written.txid(name));
+        // Before the record is read, so that it cannot be of a later claim.
+        let testimony = look_up(&backend.store, why, name).await;
+        let entry = testimony.clone().ok().flatten();
+        let mut vouched = entry.map_or(Epoch(0), |entry| entry.epoch);
         let decode = |bytes: &Bytes| match DatabaseRecord::decode(bytes)? {
             record if record.name == *name => Ok(record),
             _ => Err(Damage::Misplaced),
         };
         let (read, when) = match backend.store.get_checked(why, &key, None, decode).await {
             Some((object, read)) => (read, Condition::Matches(object.version)),
-            None if is_marked(&backend.store, why, name).await => {
+            None if entry.is_some() || is_marked(&backend.store, why, name).await => {
                 (Err(Damage::Missing), Condition::Absent)
             }
             None => return Ok(None),
@@ -82,8 +96,15 @@ impl Remains {
             }
             read => read,
         };
-        let (record, lost) = match read {
-            Ok(record) if Some(record.txid) < written => (record, Lost::Record),
+        // A record whose last commits are in a log counts as lost too. That errs on the safe side, with a jump.
+        if let (Err(_), Ok(record)) = (testimony, &read) {
+            vouched = least_epoch(&backend.store, why, record).await;
+        }
+        writer.inheritance.forgo(name);
+        let (mut record, mut lost) = match read {
+            Ok(record) if Some(record.txid) < written || record.epoch < vouched => {
+                (record, Lost::Record)
+            }
             Ok(record) => match predecessor(&record, writer.term) {
                 Some(owner) if !is_sealed(backend, why, owner).await? => (record, Lost::Term),
                 _ => (record, Lost::Layers),
@@ -93,7 +114,10 @@ impl Remains {
                 (DatabaseRecord::unused(name.clone()), Lost::Record)
             }
         };
-        Ok(Some(Self { record, when, lost, lacks_keys: false }))
+        if lost == Lost::Layers && predecessor(&record, writer.term).is_some() {
+            lost = Box::pin(follow_will(writer, why, &mut record)).await?;
+        }
+        Ok(Some(Self { record, when, vouched, lost, lacks_keys: false }))
     }
 
     /// Takes in its dead owner's commits and its layers' idempotency records, as far as they can be
@@ -148,7 +172,7 @@ impl Remains {
         match finder.key_use(look_up, Identity::of(replacement), former_key).await? {
             KeyUse::Nothing => Ok(None),
             KeyUse::ThisRequest(record) => Ok(Some(replacements::recall(&record))),
-            KeyUse::AnotherRequest => Err(unbound(Failure::key_reused())),
+            KeyUse::AnotherRequest(_) => Err(unbound(Failure::key_reused())),
         }
     }
 
@@ -164,13 +188,25 @@ impl Remains {
             Lost::Term => Vec::from_iter(self.record.owner),
             Lost::Record => lost_owner::ask_every_term(writer, account).await?,
         };
-        lost_owner::fence(writer, account, &unrecorded).await
+        lost_owner::fence(writer, account, &unrecorded).await?;
+        // The term's record that is lost may have named an heir.
+        if self.lost == Lost::Term && self.record.format() >= Format::V5 {
+            let mut others = lost_owner::ask_every_term(writer, account).await?;
+            others.retain(|term| !unrecorded.contains(term));
+            lost_owner::fence(writer, account, &others).await?;
+        }
+        Ok(())
     }
 
     /// If the record names an owner that has been [waited out](Self::wait_out_owner), no claim could land. The
     /// announcement then goes in beside that owner's name, so that a listing asks this node all the same.
     pub async fn announce_deletion(&mut self, writer: &Writer, account: &Account) {
-        if self.lost == Lost::Record || predecessor(&self.record, writer.term).is_none() {
+        if self.lost == Lost::Record {
+            let judged = (writer.term, self.when.clone());
+            self.when = announce_in_front(&writer.backend.store, account, judged).await;
+            return;
+        }
+        if predecessor(&self.record, writer.term).is_none() {
             return;
         }
         let is_judged = |_: &_, version: &Version| self.when == Condition::Matches(version.clone());
@@ -195,7 +231,7 @@ impl Remains {
         let why = Purpose::Client(account);
         let listed = backend.store.list(why, &keys::jumps(&self.record.name), None).await;
         let listed = listed.iter().filter_map(|key| keys::number_of(key)).map(Epoch);
-        let earlier = listed.fold(marker.jumped_to, Epoch::max);
+        let earlier = listed.fold(marker.jumped_to.max(self.vouched), Epoch::max);
         let Epoch(first) = backend.store.unused_epoch().await;
         let by_the_clock = first.saturating_add(backend.tasks.wall_clock().as_millis() as u64);
         let by_the_txid = Epoch(first.saturating_add(self.record.txid.0 / 1000));
@@ -205,7 +241,7 @@ impl Remains {
         Ok(Some(Jump { marker: CreationMarker { jumped_to, ..marker }, when }))
     }
 
-    /// `None` unless the swap is known to have won.
+    /// `None` unless the swap is known to have won. Otherwise it also gives the receipts of the catalogue and the index.
     pub async fn replace(
         self,
         writer: &Writer,
@@ -214,12 +250,12 @@ impl Remains {
         replacement: &Replacement,
         contents: &Contents,
         jump: Option<Jump>,
-    ) -> Option<Answer> {
+    ) -> Option<(Answer, [Receipt; 2])> {
         let (backend, why) = (&writer.backend, Purpose::Client(account));
-        let Self { record: mut old, when, lost, lacks_keys } = self;
-        if lacks_keys || jump.is_some() {
-            lost_keys::leave_notice(
-                backend,
+        let Self { record: mut old, when, lost, lacks_keys, .. } = self;
+        let lacks_keys = lacks_keys || jump.is_some();
+        if lacks_keys {
+            lost_keys::age_past_every_baton(
                 &mut old,
                 jump.as_ref().map(|jump| jump.marker.jumped_to),
             );
@@ -241,6 +277,9 @@ impl Remains {
         let existed = lost != Lost::Layers || old.exists_with(old.page_count);
         let new = NewContents::new(replacement, contents, existed);
         let mut record = new.record_after(writer, DatabaseRecord { txid, ..old.clone() }).await;
+        if lacks_keys {
+            lost_keys::leave_notice(backend, &mut record);
+        }
         // `recall` has replayed into the old record every commit that can be read.
         new.carry_history(backend, Default::default(), &old, &mut record).await;
         if has_lost_pins {
@@ -258,10 +297,36 @@ impl Remains {
             return None;
         };
         tracing::warn!(name = %record.name, "a damaged database has been deleted or replaced");
+        let entry = vouch(&backend.cluster, &record.name, Entry::of(&record));
+        let change =
+            indexing::enter_record(&backend.cluster, &record, old.due_ms(), new.may_have_timers);
         spill.map(Spill::named);
         own_serial.inspect(|&serial| writer.wal.serials.lock().retire(serial));
-        Some(replacements::recall(&new.idempotency_record))
+        Some((replacements::recall(&new.idempotency_record), [entry, change]))
     }
+}
+
+/// For a record whose owner is sealed. If it has passed to another term, that must be over too.
+async fn follow_will(
+    writer: &Writer,
+    why: Purpose<'_>,
+    record: &mut DatabaseRecord,
+) -> Result<Lost, Failure> {
+    let backend = &writer.backend;
+    let heir = backend.heir_of(record).await.map_err(|_| changing())?;
+    let Some(heir) = heir.filter(|&heir| heir != writer.term) else { return Ok(Lost::Layers) };
+    let is_sealed = is_sealed(backend, why, heir).await?;
+    let lost = match backend.follow_will(why, record).await {
+        Ok(()) => Lost::Layers,
+        Err(Unreadable::Stale) => return Err(changing()),
+        Err(Unreadable::Damaged(damaged)) => {
+            write_off(backend, why, damaged).await?;
+            // Nothing says where the testator's commits end, so those of the heir cannot follow them.
+            record.pass_to(heir, record.txid);
+            Lost::Commits
+        }
+    };
+    Ok(if is_sealed { lost } else { Lost::Term })
 }
 
 /// No key can be bound to a refusal here, so none must pass for final. `KEYS_LOST` never speaks for

@@ -14,13 +14,15 @@ use futures::channel::oneshot;
 use roost_format::DatabaseRecord;
 use tokio::sync::Mutex;
 
-use super::lost_keys;
 use super::remains::{Remains, unbound};
 use super::write_off::changing;
+use super::{lost_keys, unindexed};
 use crate::cluster::admin::{AdminOp, Answer, Pin};
 use crate::cluster::messages::Call;
-use crate::cluster::policy::Policy;
+use crate::cluster::upgrade::notice_as_of;
+use crate::policy::Policy;
 use crate::request::Failure;
+use crate::runtime::purpose::Purpose;
 use crate::runtime::scheduler::Scheduler;
 use crate::runtime::tasks::Tasks;
 use crate::tenants::memory::Charges;
@@ -130,8 +132,11 @@ impl Salvager<'_> {
             return Ok(Answer::Ready(pin));
         };
 
+        // Once an upgrade has returned, the new record has its format.
+        notice_as_of(&backend.cluster, writer.tasks.now()).await;
         remains.wait_out_owner(writer, &account).await?;
         if replacement.kind.is_deletion() {
+            Box::pin(backend.erase_copies(Purpose::Client(&account), &account.database)).await;
             remains.announce_deletion(writer, &account).await;
         }
         let jump = remains.jump(backend, &account).await?;
@@ -162,9 +167,23 @@ impl Salvager<'_> {
             }
             drop(memory);
             free_seat();
-            let _ = send.send(answer);
+            let indexed = match answer {
+                Some((answer, [vouched, indexed])) => {
+                    indexed.hurry();
+                    vouched.hurry().until_complete().await;
+                    let _ = send.send(answer);
+                    indexed
+                }
+                None => {
+                    drop(send);
+                    unindexed::enter_as_stored(&writer.backend, &account.database).await
+                }
+            };
+            // If this node dies first, the intent has the sweep tell the index.
+            indexed.until_complete().await;
+            drop(gc_intent);
         });
         // Otherwise the next owner's idempotency records will tell.
-        sent.await.ok().flatten().ok_or_else(|| Failure::unknown("The database moved"))
+        sent.await.map_err(|_| Failure::unknown("The database moved"))
     }
 }

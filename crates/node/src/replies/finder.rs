@@ -5,8 +5,8 @@ use futures::future::{Either, ready};
 use roost_engine::Offload;
 use roost_format::v1::FormerKey;
 use roost_format::{Damage, IdempotencyBlock, IdempotencyRecord, ReplyPlace, RequestKey, Step};
+use roost_memory::{Cause, Charge, Holder, OverShare, Use};
 use roost_protocol::idempotency::Kept;
-use roost_protocol::scheduler::memory::{Cause, Charge, Holder, OverShare, Use};
 
 use super::identity::Identity;
 use super::kept::Found;
@@ -24,7 +24,8 @@ const UNPACKED_IN_PLACE_BYTES: usize = 32 << 10;
 pub(crate) enum KeyUse {
     Nothing,
     ThisRequest(IdempotencyRecord),
-    AnotherRequest,
+    /// With the identity under which this one's refusal is to be kept.
+    AnotherRequest(Identity),
 }
 
 /// Reads idempotency records for one request.
@@ -48,12 +49,11 @@ impl Finder<'_> {
         former: Option<&FormerKey>,
     ) -> Result<KeyUse, Failure> {
         let former = former.map(|it| Identity { key: it.key, hash: it.request, scope: None });
-        for request in [request.as_reuse(), request].into_iter().chain(former) {
-            match self.read_for(request, look_up(request.key), request.key).await? {
-                Some(record) if request.has_left(&record) => {
-                    return Ok(KeyUse::ThisRequest(record));
-                }
-                Some(_) => return Ok(KeyUse::AnotherRequest),
+        let all = [request.as_namesakes_reuse(), Some(request.as_reuse()), Some(request), former];
+        for it in all.into_iter().flatten() {
+            match self.read_for(it, look_up(it.key), it.key).await? {
+                Some(record) if it.has_left(&record) => return Ok(KeyUse::ThisRequest(record)),
+                Some(record) => return Ok(KeyUse::AnotherRequest(request.as_reuse_of(&record))),
                 None => {}
             }
         }

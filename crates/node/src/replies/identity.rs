@@ -25,10 +25,12 @@ impl Identity {
         self.hash ^ self.scope.map_or(0, KeyScope::mark)
     }
 
-    /// A record with no scope may be an earlier release's, of this very request.
+    /// A record with no scope may be an earlier release's, of this very request. One that a
+    /// settlement has left speaks for whatever request has its key.
     pub fn has_left(self, record: &IdempotencyRecord) -> bool {
-        [self.hash, self.marked_hash()].contains(&record.request)
-            && self.scope.zip(record.scope()).is_none_or(|(own, found)| own == found)
+        record.refusal().is_some_and(|(code, _)| code == Failure::CANCELLED)
+            || [self.hash, self.marked_hash()].contains(&record.request)
+                && self.scope.zip(record.scope()).is_none_or(|(own, found)| own.may_be(found))
     }
 
     pub fn record(self, reply: Bytes) -> IdempotencyRecord {
@@ -44,5 +46,19 @@ impl Identity {
     pub fn as_reuse(self) -> Self {
         let hash = self.marked_hash();
         Self { key: self.key.of_reuse(hash), hash, scope: None }
+    }
+
+    /// The same, if the two differ only in that one's token is for a database and the other's for its name
+    /// as a prefix. They have one hash, so under [`Self::as_reuse`] the first's repeats would be refused too.
+    pub fn as_namesakes_reuse(self) -> Option<Self> {
+        let (has_prefix, reuse) = (self.scope?.has_prefix()?, self.as_reuse());
+        Some(Self { key: reuse.key.of_reuse(has_prefix.into()), ..reuse })
+    }
+
+    /// Under which its refusal is kept, given the `record` of the other request that has its key.
+    pub fn as_reuse_of(self, record: &IdempotencyRecord) -> Self {
+        let is_namesake =
+            Self { scope: self.scope.map(KeyScope::roughly), ..self }.has_left(record);
+        self.as_namesakes_reuse().filter(|_| is_namesake).unwrap_or_else(|| self.as_reuse())
     }
 }

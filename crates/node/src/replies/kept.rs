@@ -10,7 +10,6 @@ use std::time::Duration;
 use roost_format::{Age, IdempotencyBlock, IdempotencyRecord, LayerId, LayerRef, RequestKey};
 use roost_protocol::idempotency::{IdempotencyIndex, Kept};
 
-use super::unused_offs::UnusedOffs;
 use crate::storage::layer::{Layer, has_live_idempotency_records};
 
 /// A reply of up to this size takes no more room than its key.
@@ -18,7 +17,7 @@ const SHORT_REPLY_BYTES: usize = 16;
 
 /// Whether a key table keeps a record's reply. It must for every record that is read other than by a repeat.
 pub(crate) fn stays_with_its_key(record: &IdempotencyRecord) -> bool {
-    record.reply.len() <= SHORT_REPLY_BYTES || record.key == UnusedOffs::key()
+    record.reply.len() <= SHORT_REPLY_BYTES || record.key == RequestKey::of_unused_offs()
 }
 
 /// Where a key's record is.

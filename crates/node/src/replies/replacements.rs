@@ -27,6 +27,11 @@ pub(crate) fn recall(idempotency_record: &IdempotencyRecord) -> Answer {
     }
 }
 
+/// The same for a record that may be any request's.
+pub(crate) fn recall_if_one(record: &IdempotencyRecord) -> Option<Answer> {
+    outlasts_deletion(record).then(|| recall(record))
+}
+
 /// Whether a record's reply stays when its database is deleted.
 pub(crate) fn outlasts_deletion(record: &IdempotencyRecord) -> bool {
     [DONE, WAS_MISSING].contains(&&*record.reply)

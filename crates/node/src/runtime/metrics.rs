@@ -22,8 +22,9 @@ const BUCKET_WAITS: [f64; 10] = [0.01, 0.025, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6, 5.0
 
 const OUTCOMES: [&str; 7] =
     ["answered", "bad", "retry", "overloaded", "unknown", "damaged", "quarantined"];
-/// Those of [`Purpose`], and then the log's.
-const PURPOSES: [&str; 7] = ["lease", "seal", "claim", "recovery", "upkeep", "cleanup", "log"];
+/// Those of [`Purpose`], and then peeks and segments.
+const PURPOSES: [&str; 8] =
+    ["lease", "seal", "claim", "recovery", "upkeep", "cleanup", "peek", "log"];
 const VERBS: [&str; 4] = ["get", "put", "list", "delete"];
 const ANSWERS: [&str; 4] = ["answered", "throttled", "failed", "abandoned"];
 
@@ -40,6 +41,7 @@ pub(crate) enum Verb {
 pub(crate) enum Trip<'a> {
     For(Purpose<'a>, Verb),
     Segment,
+    Peek,
 }
 
 /// How it ended. A condition that does not hold is an answer like any other.
@@ -67,11 +69,16 @@ pub(crate) struct Metrics {
     pub terms_lost: IntCounter,
     pub damage: IntCounter,
     pub unwell: IntGauge,
+    pub strained: IntGauge,
     pub garbage_unlisted: IntCounter,
     pub strangers: IntCounter,
     pub read_questions: IntCounter,
     pub unconfirmed_reads: IntCounter,
     pub glances: IntCounter,
+    pub timers_handed_out: IntCounter,
+    pub timer_failures: IntCounter,
+    pub timer_lateness: Histogram,
+    pub inheritances: IntCounter,
     pub(crate) request_waits: Histogram,
     outcomes: [IntCounter; OUTCOMES.len()],
     seals: [IntCounter; Reason::ALL.len()],
@@ -156,9 +163,25 @@ impl Metrics {
                 "roost_read_questions_total",
                 "Times a peer was asked to confirm reads, by knowing of no seal of this node's term.",
             ),
+            inheritances: counter(
+                "roost_inheritances_total",
+                "Databases that were taken over from a dead node with no swap of their records",
+            ),
             glances: counter(
                 "roost_glances_total",
                 "Reads of sleeping databases that were answered with no claim",
+            ),
+            timers_handed_out: counter(
+                "roost_timers_handed_out_total",
+                "Timers and lapsed leases that this node's own clients were given.",
+            ),
+            timer_failures: counter(
+                "roost_timer_failures_total",
+                "Times that a database whose timer was due could not be asked for it.",
+            ),
+            timer_lateness: waits(
+                "roost_timer_lateness_seconds",
+                "From a timer's due_ms until it was first handed out.",
             ),
             unconfirmed_reads: counter(
                 "roost_unconfirmed_reads_total",
@@ -171,6 +194,10 @@ impl Metrics {
             unwell: gauge(
                 "roost_unwell",
                 "1 while this node stays out of the fleet because its peers do better.",
+            ),
+            strained: gauge(
+                "roost_strained",
+                "1 if this node's link to the bucket or its request threads have lately been full.",
             ),
             garbage_unlisted: counter(
                 "roost_garbage_unlisted_total",
@@ -211,6 +238,7 @@ impl Metrics {
     pub fn count_trip(&self, trip: Trip<'_>, requests: u64, answer: Answer, took: Duration) {
         let (purpose, verb) = match trip {
             Trip::For(purpose, verb) => (label_of(purpose), verb),
+            Trip::Peek => (PURPOSES.len() - 2, Verb::Get),
             Trip::Segment => (PURPOSES.len() - 1, Verb::Put),
         };
         self.bucket_requests[purpose][verb as usize][answer as usize].inc_by(requests);
@@ -239,7 +267,7 @@ impl Metrics {
 /// Its place in [`PURPOSES`].
 fn label_of(purpose: Purpose<'_>) -> usize {
     match purpose {
-        Purpose::Lease => 0,
+        Purpose::Lease | Purpose::Ring => 0,
         Purpose::Seal => 1,
         Purpose::Client(_)
         | Purpose::Called(_)

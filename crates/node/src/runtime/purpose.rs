@@ -6,9 +6,11 @@ use roost_protocol::scheduler::bucket::Priority;
 use crate::world::Runtime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose<'a> {
+pub enum Purpose<'a> {
     /// Leases, and the term records of others.
     Lease,
+    /// The placeholders of a young log's ring. They may go hundreds at once, so their times say nothing of the link.
+    Ring,
     /// Looking at a peer's log, and taking its slots.
     Seal,
     /// Taking a database over from a dead term.
@@ -35,7 +37,7 @@ pub(crate) enum Purpose<'a> {
 impl<'a> Purpose<'a> {
     pub fn runtime(self) -> Runtime {
         match self {
-            Self::Lease | Self::Seal => Runtime::Log,
+            Self::Lease | Self::Ring | Self::Seal => Runtime::Log,
             Self::Recovery(_)
             | Self::Client(_)
             | Self::Called(_)
@@ -50,7 +52,7 @@ impl<'a> Purpose<'a> {
 
     pub fn priority(self) -> Priority {
         match self {
-            Self::Lease | Self::InTurn | Self::Sleep | Self::Upkeep => Priority::Vital,
+            Self::Lease | Self::Ring | Self::InTurn | Self::Sleep | Self::Upkeep => Priority::Vital,
             Self::Seal => Priority::Seal,
             Self::Recovery(_) => Priority::Failover,
             Self::Client(_) | Self::Called(_) | Self::Hurried(_) => Priority::Client,

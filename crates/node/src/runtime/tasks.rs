@@ -18,7 +18,7 @@ const NEAR: Duration = Duration::from_millis(400);
 /// A group of tasks that end together. Each term has one, so nothing begun under one term can
 /// finish under the next.
 #[derive(Clone)]
-pub(crate) struct Tasks {
+pub struct Tasks {
     host: Arc<dyn Host>,
     end: Arc<End>,
 }
@@ -129,6 +129,10 @@ impl Tasks {
         self.host.expect_commits_to_wait(time);
     }
 
+    pub fn hurry(&self) {
+        self.host.hurry();
+    }
+
     pub fn usage(&self) -> Usage {
         self.host.usage()
     }
@@ -166,6 +170,21 @@ impl Tasks {
     pub fn within<W: Future>(&self, limit: Duration, work: W) -> Within<'_, W> {
         Within { work, host: &*self.host, limit, distant: None, timer: None }
     }
+}
+
+/// Polls `work`, which has probably left the processor's cache if it has waited.
+pub fn poll_cold<W: Future + ?Sized>(
+    work: &mut Pin<Box<W>>,
+    context: &mut Context<'_>,
+) -> Poll<W::Output> {
+    roost_engine::prefetch(&**work);
+    work.as_mut().poll(context)
+}
+
+/// Boxes work that waits for the bucket, and [fetches](poll_cold) all of it at once afterwards.
+pub fn long_wait<W: Future>(work: W) -> impl Future<Output = W::Output> + Unpin {
+    let mut work = Box::pin(work);
+    poll_fn(move |context| poll_cold(&mut work, context))
 }
 
 /// Runs `work` until `interruption` happens, which is always looked at first.

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::join;
+use futures::future::{RemoteHandle, join};
 use roost_format::Reason;
 use roost_protocol::relapse::Relapses;
 use tokio_util::sync::CancellationToken;
@@ -13,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Server;
 use crate::cluster::joining::Joiner;
 use crate::cluster::membership::Reserved;
+use crate::cluster::placeholders::NewTerm;
 use crate::cluster::{membership, news};
 use crate::database::{Service, Term};
 use crate::failover;
@@ -20,18 +22,30 @@ use crate::failover::{Failover, health};
 use crate::runtime::tasks::unless;
 use crate::world::Runtime;
 
+/// A node that was sealed for being out of reach stays out for this long. The rest of its side may not have
+/// been sealed yet, and would let it in.
+const SIDE_SEALED_WITHIN: Duration = Duration::from_secs(6);
+
 impl Server {
-    pub async fn hold_terms(self: Arc<Self>, first_listing: oneshot::Receiver<()>) {
+    pub async fn hold_terms(
+        self: Arc<Self>,
+        first_listing: oneshot::Receiver<()>,
+        first_term: RemoteHandle<NewTerm>,
+    ) {
         let _let_go = LetGo(&self.service);
         let listed = failover::seal_predecessors(&self.failover, first_listing);
-        let ((), mut next) = join(listed, Reserved::new(&self.cluster)).await;
-        health::until_fit_to_join(&self.failover, next.member(), Joiner::JustStarted, None).await;
+        let reserved = async { Reserved::new(&self.cluster, Some(first_term.await)).await };
+        let ((), mut next) = join(listed, reserved).await;
+        let joiner = Joiner::JustStarted;
+        let is_fit = health::until_fit_to_join(&self.failover, next.member(), joiner);
+        let last_alive = failover::until_last_alive(&self.failover, next.member().term, joiner);
+        let mut may_be_split = unless(Box::pin(last_alive), is_fit).await.unwrap_or(true);
         let mut relapses = Relapses::default();
         while !self.is_draining() {
             let term = Term::begin(&self.service, next).await;
             let id = term.id;
-            term.tasks
-                .spawn(Runtime::Log, failover::watch(self.failover.clone(), term.wal.clone()));
+            let watch = failover::watch(self.failover.clone(), term.wal.clone(), may_be_split);
+            term.tasks.spawn(Runtime::Log, watch);
             term.tasks.spawn(Runtime::Background, failover::make_deferred_searches(term.clone()));
             self.tasks
                 .spawn(Runtime::Log, resign_if_contradicted(self.failover.clone(), term.clone()));
@@ -58,33 +72,32 @@ impl Server {
             let note = self.cluster.read_term(id).await.and_then(|(record, _)| record.seal_note);
             let (reason, by) = note.map(|note| (note.reason, note.by)).unzip();
             let joiner = match reason {
-                Some(Reason::Isolated) => Joiner::WasCutOff,
+                Some(Reason::Isolated | Reason::Refusing) => Joiner::WasCutOff,
                 Some(Reason::Unwell) => Joiner::GaveUp,
                 // The record may have been read before the peer that was asked to seal it began.
                 None if self.failover.health.gave_up() == Some(id) => Joiner::GaveUp,
                 _ => Joiner::LostItsTerm,
             };
-            let was_out_of_reach = matches!(reason, Some(Reason::Isolated | Reason::Refusing));
-            let cut_off_from = by.as_deref().filter(|_| was_out_of_reach);
             let (code, reason) = (reason.map(Reason::label), reason.map(tracing::field::display));
             tracing::warn!(term = %id, reason, code, by, "this term was sealed; starting afresh");
             self.tasks.spawn(Runtime::Background, failover::sweep_own(self.service.clone(), id));
             let is_last_alive = CancellationToken::new();
-            if joiner == Joiner::GaveUp {
-                let (failover, found) = (self.failover.clone(), is_last_alive.clone());
-                between_terms.spawn(Runtime::Log, async move {
-                    failover::until_last_alive(&failover, id).await;
-                    found.cancel();
-                });
-            }
-            (_, next) =
-                join(membership::refresh(&self.cluster), Reserved::new(&self.cluster)).await;
-            let is_fit = async {
+            let (failover, found) = (self.failover.clone(), is_last_alive.clone());
+            between_terms.spawn(Runtime::Log, async move {
+                failover::until_last_alive(&failover, id, joiner).await;
+                found.cancel();
+            });
+            let stay_out = async {
+                membership::refresh(&self.cluster).await;
+                if joiner == Joiner::WasCutOff {
+                    self.tasks.sleep(SIDE_SEALED_WITHIN).await;
+                }
                 failover::stay_out_after_relapses(&self.failover, &mut relapses, id, lasted).await;
-                health::until_fit_to_join(&self.failover, next.member(), joiner, cut_off_from)
-                    .await;
             };
-            unless(is_last_alive.cancelled(), is_fit).await;
+            let stay_out = unless(is_last_alive.cancelled(), stay_out);
+            (_, next) = join(stay_out, Reserved::new(&self.cluster, None)).await;
+            let is_fit = health::until_fit_to_join(&self.failover, next.member(), joiner);
+            may_be_split = unless(is_last_alive.cancelled(), is_fit).await.unwrap_or(true);
             between_terms.end();
         }
     }

@@ -4,6 +4,7 @@ mod lifecycle;
 pub(crate) mod observe;
 mod peers;
 mod tenants;
+pub(crate) mod upgrade;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,44 +12,51 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::join4;
-use futures::{Stream, TryFutureExt};
-use roost_engine::{Caller, Engine};
+use futures::future::{OptionFuture, RemoteHandle, join, join5};
+use futures::{FutureExt, Stream, TryFutureExt};
+use roost_engine::{Caller, Engine, Timer};
 use roost_format::{
     Crash, CrashId, CrashRecord, CrashState, DatabaseName, Evidence, FleetRecord, Format, Point,
     SettingsRecord, Tenant, TxId,
 };
+use roost_memory::Ledger;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::watch;
 
 use self::observe::{History, LatestRanking};
 use crate::cluster::founding::fleet_record;
-use crate::cluster::policy::quarantine::{CrashExit, ListedCrash};
-use crate::cluster::policy::{FirstRead, Policy};
-use crate::cluster::settings::StaysOut;
-use crate::cluster::{Cluster, dialling, membership, news, peer_keys, placement, secret, settings};
+use crate::cluster::placeholders::NewTerm;
+use crate::cluster::{
+    Cluster, agenda, dialling, indexing, membership, news, peer_keys, placement, vouching,
+};
 use crate::config::Config;
 use crate::database::Service;
 use crate::failover;
 use crate::failover::{Failover, health};
 use crate::frontend::Frontend;
+use crate::frontend::changes::{Changes, ChangesQuery};
 use crate::frontend::door::{Arrival, Attempt};
-use crate::frontend::files::Export;
+use crate::frontend::due::DueQuery;
 use crate::inspector;
 use crate::inspector::{Listing, ListingQuery, Outline};
+use crate::policy::quarantine::{CrashExit, ListedCrash};
+use crate::policy::{FirstRead, Policy};
 use crate::request::{Description, Extent, Failure, ReadMode, Request, Response};
 use crate::runtime::metrics::Metrics;
 use crate::runtime::scheduler::watch_load;
 use crate::runtime::tasks::Tasks;
+use crate::settings::{self, StaysOut, home, secret};
 use crate::storage::Storage;
 use crate::storage::prefetch::prefetch;
 use crate::storage::store::Store;
+use crate::transfers::{Export, Transfers};
 use crate::world::{Instant, Runtime, World};
 
 /// A seal that is cut short is as safe as a crash, but a peer must begin it again. So it gets what the host
 /// can spare of the 25 s in which a node exits.
 const DRAIN_LIMIT: Duration = Duration::from_secs(14);
+/// How long a node that has handed over waits for its last entries in the catalogue and the index.
+const LAST_ENTRIES: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Node(Arc<Server>);
@@ -64,6 +72,7 @@ struct Server {
     service: Arc<Service>,
     failover: Arc<Failover>,
     frontend: Arc<Frontend>,
+    transfers: Arc<Transfers>,
     fleet_id: blake3::Hash,
     history: History,
     ranking: LatestRanking,
@@ -83,14 +92,22 @@ impl Node {
             membership::first_refresh(&lister).await;
             let _ = listed.send(());
         });
-        let (fleet, policy, (homes, _), found_settings) = join4(
+        let drawer = cluster.clone();
+        let (draw, first_term) = async move { NewTerm::draw(&drawer).await }.remote_handle();
+        tasks.spawn(Runtime::Log, draw);
+        let address = config.bucket_address.as_ref();
+        let (fleet, policy, (homes, _), found_settings, found_home) = join5(
             fleet_record(&store, &tasks, config.format),
             FirstRead::attempt(&store, &tasks),
             placement::read_stored(&store),
             settings::read(&store),
+            OptionFuture::from(address.map(|_| home::read(&store))),
         )
         .await;
         let FleetRecord { secret, format, .. } = fleet?;
+        if let Some((address, found)) = address.zip(found_home) {
+            home::settle(&store, address, found).await?;
+        }
         cluster.learn_format(format);
         if format < Format::RELEASED {
             tracing::warn!(
@@ -114,9 +131,11 @@ impl Node {
         cluster.roster.learn_placement(homes);
         let policy = Policy::new(cluster.clone(), engine.clone(), policy);
         let service = Service::new(storage, cluster.clone(), policy.clone(), engine);
+        let (failover, frontend) = (Failover::new(&service), Frontend::new(&service));
         let server = Arc::new(Server {
-            failover: Failover::new(&service),
-            frontend: Frontend::new(&service, world.disk),
+            transfers: Transfers::new(&service, frontend.clone(), world.disk),
+            failover,
+            frontend,
             fleet_id: blake3::Hash::from(blake3::derive_key("roost fleet id", &secret)),
             history: History::default(),
             ranking: LatestRanking::default(),
@@ -129,13 +148,13 @@ impl Node {
             policy,
             service,
         });
-        server.spawn_loops(first_listing);
+        server.spawn_loops(first_listing, first_term);
         Ok(Self(server))
     }
 
     /// For a client's SQL. The attempt is held through [`Self::request`].
-    pub fn begin_attempt(&self, idempotency_key: Option<&[u8]>) -> Attempt {
-        self.0.frontend.door.begin_attempt(idempotency_key)
+    pub fn begin_attempt(&self, idempotency_key: Option<&[u8]>, read_only: bool) -> Attempt {
+        self.0.frontend.door.begin_attempt(idempotency_key, read_only)
     }
 
     /// If not, every [`Attempt`] begins at once.
@@ -162,6 +181,16 @@ impl Node {
         self.respond(request).map_ok(|response| response.body)
     }
 
+    /// Tells what came of the request with this idempotency key, or makes sure that nothing will.
+    pub async fn settle(
+        &self,
+        account: &Account,
+        caller: Caller,
+        key: &str,
+    ) -> Result<Response, Failure> {
+        self.0.frontend.settle(account, caller, key).await
+    }
+
     /// `None` if the database has never been used, or is deleted. One that is asleep stays so.
     pub async fn describe(&self, account: &Account) -> Result<Option<Description>, Failure> {
         self.describe_by(account, None).await
@@ -185,6 +214,48 @@ impl Node {
         read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
         self.0.frontend.wait_for_change(account, after, limit, read).await
+    }
+
+    /// Runs a request as a read at that moment. It waits for a database that does not exist yet, too.
+    pub async fn tail(
+        &self,
+        request: Request,
+        after: TxId,
+        limit: Duration,
+    ) -> Result<Response, Failure> {
+        self.0.frontend.tail(request, after, limit).await
+    }
+
+    /// The databases that have changed since a cursor. It wakes none.
+    pub async fn changes(
+        &self,
+        account: &Account,
+        query: ChangesQuery,
+    ) -> Result<Changes, Failure> {
+        self.0.frontend.changes(account, query).await
+    }
+
+    /// The databases that the index of timers has as due. It wakes none, and any may turn out not to be.
+    pub async fn listed_as_due(
+        &self,
+        wanted: agenda::Wanted,
+    ) -> Result<Vec<agenda::Listed>, Failure> {
+        agenda::take(&self.0.cluster, &self.0.service.memory, wanted).await
+    }
+
+    /// For a database that was listed, and has this due time as of a durable transaction.
+    pub fn correct_listing(&self, listed: &agenda::Listed, txid: TxId, due_ms: Option<u64>) {
+        agenda::correct(&self.0.cluster, listed, txid, due_ms);
+    }
+
+    /// Hands the caller the timers that are due, as soon as there are any. The `payer` pays for the wait.
+    pub async fn due(
+        &self,
+        payer: &Account,
+        by: (Caller, Option<Tenant>),
+        query: DueQuery,
+    ) -> Result<Vec<Timer>, Failure> {
+        self.0.frontend.due(payer, by, query).await
     }
 
     /// The text, with each key in it spelt as it is in this fleet's bucket.
@@ -265,7 +336,7 @@ impl Node {
         caller: Caller,
         key: Option<&str>,
     ) -> Failure {
-        self.0.frontend.refuse_body(account, caller, key).await
+        self.0.transfers.refuse_body(account, caller, key).await
     }
 
     pub async fn export(&self, account: &Account) -> Result<Export, Failure> {
@@ -278,7 +349,7 @@ impl Node {
         account: &Account,
         point: Option<Point>,
     ) -> Result<Export, Failure> {
-        self.0.frontend.export(account, point).await
+        self.0.transfers.export(account, point).await
     }
 
     /// How far back the database can be restored. One that is asleep stays so.
@@ -292,7 +363,7 @@ impl Node {
         account: &Account,
         read: Option<ReadMode>,
     ) -> Result<Extent, Failure> {
-        self.0.frontend.history(account, read).await
+        self.0.transfers.history(account, read).await
     }
 
     /// Puts an earlier state back, as one more transaction, and returns that.
@@ -303,7 +374,7 @@ impl Node {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<TxId, Failure> {
-        self.0.frontend.restore(account, point, caller, key).await
+        self.0.transfers.restore(account, point, caller, key).await
     }
 
     /// Whatever is held for a client outside the node, such as a body, is to be charged here.
@@ -319,7 +390,7 @@ impl Node {
 
     /// The most that a file may have.
     pub fn max_file_bytes(&self) -> u64 {
-        self.0.frontend.max_file_bytes()
+        self.0.transfers.max_file_bytes()
     }
 
     /// Replaces the database, if there is one. Nothing changes until the whole file has been checked.
@@ -330,7 +401,7 @@ impl Node {
         key: Option<&str>,
         file: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<(), E> {
-        self.0.frontend.import(account, caller, key, file).await
+        self.0.transfers.import(account, caller, key, file).await
     }
 
     /// Copies one state of `from` to `to`, which must not exist. The key belongs to `to`.
@@ -352,7 +423,7 @@ impl Node {
         caller: Caller,
         key: Option<&str>,
     ) -> Result<(), Failure> {
-        self.0.frontend.fork(from, to, caller, key).await
+        self.0.transfers.fork(from, to, caller, key).await
     }
 
     /// The fleet's settings, as they change. The host applies those on tokens.
@@ -426,6 +497,10 @@ impl Node {
         let resigned = failover::drain(&server.failover, &term, DRAIN_LIMIT);
         if server.tasks.within(DRAIN_LIMIT, resigned).await.is_none() {
             tracing::warn!("could not hand over in time; peers will take over");
+        } else {
+            // The sweep of this term would enter its commits, but only half a minute from now.
+            let flushed = join(vouching::flush(&server.cluster), indexing::flush(&server.cluster));
+            server.tasks.within(LAST_ENTRIES, flushed).await;
         }
     }
 }
@@ -437,7 +512,11 @@ impl Server {
     }
 
     /// Starts the tasks that last as long as the process.
-    fn spawn_loops(self: &Arc<Self>, first_listing: oneshot::Receiver<()>) {
+    fn spawn_loops(
+        self: &Arc<Self>,
+        first_listing: oneshot::Receiver<()>,
+        first_term: RemoteHandle<NewTerm>,
+    ) {
         let Self { tasks, service, failover, .. } = &**self;
         tasks.spawn(Runtime::Log, self.policy.clone().follow());
         tasks.spawn(Runtime::Log, settings::follow(self.cluster.clone()));
@@ -450,10 +529,9 @@ impl Server {
         tasks.spawn(Runtime::Background, placement::keep_seats(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, dialling::watch(self.cluster.clone()));
         tasks.spawn(Runtime::Requests, news::send_bulletins(self.cluster.clone()));
-        tasks.spawn(Runtime::Requests, self.frontend.door.clone().share_unanswered());
         tasks.spawn(Runtime::Log, health::monitor(failover.clone()));
         tasks.spawn(Runtime::Log, failover::follow_members(service.clone()));
-        tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing));
+        tasks.spawn(Runtime::Log, self.clone().hold_terms(first_listing, first_term));
         tasks.spawn(Runtime::Background, failover::scrub(service.clone()));
     }
 }

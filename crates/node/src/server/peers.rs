@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::Slot;
+use roost_format::index::Batch;
+use roost_format::{Slot, Stored};
 use roost_protocol::scheduler::cpu::Feedback;
 
 use super::{Node, observe};
 use crate::cluster::envelope::{Envelope, Reply};
 use crate::cluster::messages::{Ending, Message, Pong};
-use crate::cluster::witness;
-use crate::cluster::{dialling, envelope, membership, news, placement, probe};
+use crate::cluster::{agenda, indexing, witness};
+use crate::cluster::{dialling, envelope, membership, news, placement, probe, vouching};
 use crate::database::{self, Origin, handover, succession};
 use crate::failover::health;
 use crate::runtime::tasks::unless;
@@ -26,9 +27,9 @@ impl Node {
         };
         let reply = match message {
             Message::Call(call) => {
-                let mut feedback = Feedback::default();
+                let (call, mut feedback) = (call.completed(), Feedback::default());
                 let outcome =
-                    server.service.serve(to, call, Origin::Peer(hang_up), &mut feedback).await;
+                    server.service.serve(to, &call, Origin::Peer(hang_up), &mut feedback).await;
                 Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
             Message::News(news) => {
@@ -45,9 +46,25 @@ impl Node {
                 database::forks::end_epoch_of(&server.service, &fork);
                 Reply::of(&())
             }
-            Message::Unanswered(hashes) => {
-                server.frontend.door.learn_unanswered(&hashes);
-                Reply::of(&())
+            Message::Unanswered(_) => Reply::of(&()),
+            Message::Tickets(news) => {
+                Reply::of(&Box::pin(server.service.exchange(to, from, news)).await)
+            }
+            Message::Vouch(_, batch, _, digest) if batch.digest() != digest => Reply::of(&false),
+            Message::Vouch(part, batch, is_hurried, _) => {
+                let entered = vouching::handle_batch(&server.cluster, part, &batch, is_hurried);
+                Reply::of(&Box::pin(entered).await)
+            }
+            Message::Index(batch) => {
+                Reply::of(&Box::pin(indexing::handle_batch(&server.cluster, batch)).await)
+            }
+            Message::Remind(batch) => {
+                let timers = Batch::decode(&batch).unwrap_or_default().timers;
+                Reply::of(&server.cluster.agenda.remind(&server.cluster, timers))
+            }
+            Message::Due(wanted) => {
+                let due = agenda::take_here(&server.cluster, &server.service.memory, &wanted);
+                Reply::of(&unless(hang_up, Box::pin(due)).await.unwrap_or(Ok(None)))
             }
             Message::Unpin(forks) => {
                 Reply::of(&Box::pin(database::forks::unpin_as_owner(&server.service, forks)).await)
@@ -87,9 +104,10 @@ impl Node {
                     waits_for_room: server.failover.health.is_trouble_shared(server.tasks.now())
                         && term.as_ref().is_some_and(|term| term.wal.log.room() == 0),
                     has_read_lease: term.is_some_and(|term| term.wal.log.has_read_lease()),
-                    throttled: server.store.writes.is_throttled(),
+                    is_strained: server.failover.health.is_strained(server.tasks.now()),
                     gave_up: server.failover.health.gave_up(),
                     padding,
+                    stance: server.cluster.stance(),
                 })
             }
             Message::Report(question) => Reply::of(&observe::report(server, question)),
@@ -123,7 +141,11 @@ impl Node {
                 let ready = succession::handle_ending(&server.service, term, packs, term == from);
                 Reply::of(&Box::pin(ready).await)
             }
+            Message::WallClock => {
+                Reply::of(&roost_format::Timestamp::from(server.tasks.wall_clock()))
+            }
             Message::Holds(name) => Reply::of(&server.service.holds(&name)),
+            Message::LastEpoch(name) => Reply::of(&server.service.tell_last_epoch(to, from, name)),
             Message::Carry(parcel) => {
                 let carried = unless(hang_up, Box::pin(server.store.carry(*parcel)));
                 let won = server.tasks.within(server.config.patience, carried).await;

@@ -13,9 +13,9 @@ use futures::future::{ready, try_join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roost_breaks::broken;
 use roost_format::{
-    ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, DoubtedTimes,
-    History, Manifest, Moment, Page, PageNo, Point, Run, RunRef, Span, StoredRun, Timestamp, TxId,
-    keys,
+    ArchiveCutoff, ArchiveId, Changes, Closed, Damage, DatabaseName, DatabaseRecord, Disputes,
+    DoubtedTimes, History, Manifest, Moment, Page, PageNo, Point, Run, RunRef, Span, StoredRun,
+    Timestamp, TxId, keys,
 };
 use roost_protocol::retention::{MOST_STAMP_ERROR, entry_with};
 
@@ -54,6 +54,20 @@ impl Replay for InMemory {
 
     async fn finish(self, tasks: &Tasks, _: TxId) -> Stretch {
         pack_pages(tasks, self.0.into_iter().collect()).await
+    }
+}
+
+/// All that says which state a point names.
+pub(crate) struct Past {
+    pub history: History,
+    pub disputes: Disputes,
+    /// Times that are doubted, though the bucket may not say so yet.
+    pub doubted: Option<DoubtedTimes>,
+}
+
+impl Past {
+    pub fn of(record: &DatabaseRecord) -> Self {
+        Self { history: record.history().clone(), disputes: record.disputes(), doubted: None }
     }
 }
 
@@ -151,31 +165,51 @@ impl<'a> HistoryReader<'a> {
     /// The state at `point`, given a record with all that was committed up to `now`. It keeps that
     /// record's version. `replay_of` is told how many bytes a replay would take in memory.
     ///
-    /// A time at which a clock was wrong is refused, unless every commit is from before that, or the time is
-    /// a commit's own stamp, as `roost history` shows them.
+    /// A time is refused if a wrong clock may have put some commit's stamp on the wrong side of it. A commit's
+    /// own stamp, as `roost history` shows it, always names that commit.
     pub async fn state_at<M: Replay>(
         self,
         tasks: &Tasks,
-        (latest, history): (DatabaseRecord, &History),
+        (latest, past): (DatabaseRecord, &Past),
         point: Point,
         now: Timestamp,
         replay_of: impl Fn(usize) -> Result<M, Failure> + Copy,
     ) -> Result<DatabaseRecord, Failure> {
         let by_stamps =
-            |latest, point| self.by_stamps(tasks, (latest, history), point, now, replay_of);
+            |latest, point| self.by_stamps(tasks, (latest, &past.history), point, now, replay_of);
         let Point::At(at) = point else { return by_stamps(latest, point).await };
-        let doubted = doubted_times::around(self.store, self.why, at).await;
-        let Some(doubted) = doubted.filter(|it| it.from <= history.written_at_or(now)) else {
-            return by_stamps(latest, point).await;
+        let written_at = past.history.written_at_or(now);
+        let txid_at = async |time: Timestamp| match by_stamps(
+            latest.clone(),
+            Point::At(time.min(written_at)),
+        )
+        .await
+        {
+            Ok(state) => Ok(Some(state.txid)),
+            Err(Failure::BadRequest { code, .. }) if code == Failure::HISTORY_EXPIRED => Ok(None),
+            Err(failure) => Err(failure),
         };
-        let just_before = match by_stamps(latest.clone(), Point::At(at - Timestamp::TICK)).await {
-            Ok(state) => Some(state.txid),
-            Err(Failure::BadRequest { code, .. }) if code == Failure::HISTORY_EXPIRED => None,
-            Err(failure) => return Err(failure),
+        let has_a_stamp = async |first: Timestamp, last: Timestamp| {
+            let is_latest_within = (first..=last).contains(&written_at);
+            Ok::<_, Failure>(
+                is_latest_within
+                    || first <= written_at
+                        && txid_at(first - Timestamp::TICK).await? != txid_at(last).await?,
+            )
         };
-        let state = by_stamps(latest, point).await?;
-        let is_a_stamp = at == history.written_at || just_before != Some(state.txid);
-        if is_a_stamp { Ok(state) } else { Err(self.doubted(doubted)) }
+        let doubted = doubted_times::after(self.store, self.why, at).await;
+        let doubted = doubted.into_iter().chain(past.doubted).filter(|it| it.contains(at));
+        let doubted = doubted.reduce(DoubtedTimes::joined_with).map(|it| (it.from, it.to));
+        let disputed = past.disputes.unsure_of(at).filter(|_| !broken!(ADisputedTimeIsAnswered));
+        for (first, last) in Vec::from_iter(doubted.into_iter().chain(disputed)) {
+            if has_a_stamp(first, last).await?
+                && !has_a_stamp(at, at).await?
+                && txid_at(at).await?.is_some()
+            {
+                return Err(self.unsure(at, first, last));
+            }
+        }
+        by_stamps(latest, point).await
     }
 
     async fn by_stamps<M: Replay>(
@@ -327,10 +361,10 @@ impl<'a> HistoryReader<'a> {
         Failure::bad_request("BAD_REQUEST", message)
     }
 
-    fn doubted(self, DoubtedTimes { from, to }: DoubtedTimes) -> Failure {
+    fn unsure(self, at: Timestamp, first: Timestamp, last: Timestamp) -> Failure {
         let message = format!(
-            "A clock was wrong between {from} and {to}, so no time between those can name a state of {}: use \
-             another time, or a txid. Nothing changed.",
+            "A clock may have been wrong for the commits of {} that are dated from {first} to {last}, so {at} \
+             names no state: use another time, or a txid. Nothing changed.",
             self.name
         );
         Failure::bad_request("BAD_REQUEST", message)
@@ -339,7 +373,7 @@ impl<'a> HistoryReader<'a> {
     fn lost(self, point: Point, gap: &Span) -> Failure {
         let message = format!(
             "The state of {} at {point} is not kept: damage took whatever was committed between \
-             transaction {} and the import that followed. Nothing changed.",
+             transaction {} and the import that followed, or this fleet is a copy from then. Nothing changed.",
             self.name, gap.last
         );
         Failure::BadRequest { code: Failure::HISTORY_EXPIRED.into(), message }

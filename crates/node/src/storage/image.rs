@@ -79,6 +79,13 @@ impl Image {
         self.layers.iter().for_each(|layer| self.storage.prefetcher.add(layer, urgency));
     }
 
+    /// For a database that has lately made so many `commits` elsewhere. If its layers had to earn their room on
+    /// the disk by being read, they never would, since its writers would wait for each read.
+    pub fn hurry(&self, commits: usize) {
+        self.layers.iter().for_each(|layer| layer.on_disk.count_reads(commits as f64));
+        self.prefetch(Urgency::Now);
+    }
+
     pub fn handle_miss(&self) {
         self.storage.metrics.cold_pages.inc();
         let urgency = self.misses.lock().handle_miss(self.storage.tasks.now());

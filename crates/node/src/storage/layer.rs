@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use roost_format::{
     Age, Damage, IdempotencyBlock, LayerIndex, LayerRef, NewLayer, PackedPage, keys,
 };
@@ -81,7 +81,7 @@ impl Layer {
         new: NewLayer,
         is_kept_open: bool,
     ) -> Arc<Self> {
-        let (layer, keeping) = Self::of_own_bytes(storage, account, new);
+        let (layer, keeping) = Self::of_own_bytes(storage, account, new, is_kept_open);
         if is_kept_open {
             keeping.await;
         } else {
@@ -92,7 +92,7 @@ impl Layer {
 
     /// The same for a layer that requests are waiting for, so it does not wait for the disk.
     pub fn spilled(storage: &Arc<Storage>, account: &Account, new: NewLayer) -> Arc<Self> {
-        let (layer, keeping) = Self::of_own_bytes(storage, account, new);
+        let (layer, keeping) = Self::of_own_bytes(storage, account, new, true);
         storage.tasks.spawn(Runtime::Background, keeping);
         layer
     }
@@ -101,11 +101,35 @@ impl Layer {
         storage: &Arc<Storage>,
         account: &Account,
         new: NewLayer,
+        is_kept_open: bool,
     ) -> (Arc<Self>, impl Future<Output = ()> + Send + use<>) {
         let layer = Self::new(storage, account, new.reference, new.index);
         layer.on_disk.welcome(layer.stored_bytes());
-        let keeping = layer.keep(0..layer.chunk_count(), Span { start: 0, bytes: new.bytes });
-        (layer, keeping)
+        let (span, own) = (Span { start: 0, bytes: new.bytes }, layer.clone());
+        let keeping = layer.keep(0..layer.chunk_count(), span.clone());
+        (
+            layer,
+            keeping.map(move |is_on_disk| {
+                if is_kept_open && !is_on_disk {
+                    own.keep_in_memory(&span);
+                }
+            }),
+        )
+    }
+
+    /// A new layer has the pages that its database uses most. If it were only in the bucket, all of that
+    /// database's writers would wait for one chunk after another.
+    fn keep_in_memory(&self, whole: &Span) {
+        let caches = &self.storage.caches;
+        let most_bytes = caches.usage().blocks.capacity_bytes / 2;
+        for chunk in 0..self.chunk_count() {
+            let place = Some(self.place(chunk..chunk + 1)).filter(|place| place.end <= most_bytes);
+            let Some(bytes) = place.and_then(|place| whole.at(place)) else { return };
+            let key = BlockKey::Chunk(self.source, chunk);
+            caches.keep_block(key, Bytes::copy_from_slice(&bytes));
+            // A full cache soon drops what has never been asked for.
+            caches.cached_block(key);
+        }
     }
 
     pub(super) fn new(
@@ -261,7 +285,7 @@ impl Layer {
         let start = place.start;
         let bytes = self.storage.store.layer_range(why, name, &self.reference, place).await?;
         let span = Span { start, bytes };
-        self.storage.tasks.spawn(Runtime::Background, self.keep(chunks, span.clone()));
+        self.storage.tasks.spawn(Runtime::Background, self.keep(chunks, span.clone()).map(drop));
         Ok(span)
     }
 

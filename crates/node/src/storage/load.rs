@@ -210,11 +210,12 @@ impl Layer {
     }
 
     /// Writes chunks that are at hand to the disk, if it has room. Until then they are read from memory.
+    /// The future says whether the disk took them.
     pub(super) fn keep(
         self: &Arc<Self>,
         chunks: Range<usize>,
         span: Span,
-    ) -> impl Future<Output = ()> + Send + use<> {
+    ) -> impl Future<Output = bool> + Send + use<> {
         let load = Load {
             span: ready(Some(span)).boxed().shared(),
             due: Instant::default(),
@@ -224,8 +225,9 @@ impl Layer {
         let landing =
             self.reserve_some(chunks.clone()).map(|room| self.land(chunks, load, room, None));
         async {
-            if let Some(landing) = landing {
-                landing.await;
+            match landing {
+                Some(landing) => landing.await,
+                None => false,
             }
         }
     }

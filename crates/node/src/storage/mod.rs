@@ -1,9 +1,12 @@
 //! The bucket, and what a node keeps of it: the client, the caches, and a database's stored pages.
 
 pub(crate) mod cache;
+pub(crate) mod catalogue;
+pub(crate) mod clock;
 pub(crate) mod doubted_times;
 pub(crate) mod history;
 pub(crate) mod image;
+pub(crate) mod index;
 mod inherited;
 pub(crate) mod layer;
 mod load;
@@ -15,6 +18,7 @@ pub(crate) mod record;
 pub(crate) mod replies;
 mod scanner;
 pub(crate) mod store;
+pub(crate) mod table;
 pub(crate) mod warm;
 
 use std::sync::Arc;

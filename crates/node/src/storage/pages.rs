@@ -39,6 +39,32 @@ pub fn unpack_all(pages: &[(PageNo, PackedPage)]) -> Result<Bytes, Damage> {
     Ok(bytes.into())
 }
 
+/// False only if the schema in this `record` is seen to have no table of timers. Layers are read only if the record
+/// lacks a page of the schema, and if `charge` then gives the memory for their indexes.
+pub(crate) async fn may_have_timers<M: Send + Sync>(
+    store: &Arc<Store>,
+    account: &Account,
+    record: &DatabaseRecord,
+    charge: impl Fn() -> Option<M>,
+) -> bool {
+    let stored = tokio::sync::OnceCell::new();
+    let open = async || {
+        let memory = charge().ok_or(())?;
+        let stored = StoredPages::open(record, store.clone(), account).await;
+        Ok::<_, ()>((Arc::new(stored.map_err(drop)?), memory))
+    };
+    let read = async |number| {
+        if let Some((_, page)) = record.pages.iter().find(|(it, _)| *it == PageNo(number)) {
+            return page.unpack().map_err(drop);
+        }
+        let stored = stored.get_or_try_init(open).await?.0.clone();
+        let stretch = stored.stretch(vec![PageNo(number)], Arc::default()).await.map_err(drop)?;
+        stretch.first().ok_or(())?.1.unpack().map_err(drop)
+    };
+    let Ok(first) = read(1).await else { return true };
+    roost_engine::may_have_timers(&first, record.page_count, read).await != Ok(false)
+}
+
 /// What a record holds, with its layers. Commits that are still only in a log are no part of it.
 pub struct StoredPages {
     page_count: u32,

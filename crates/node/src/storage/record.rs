@@ -8,12 +8,13 @@ use futures::FutureExt;
 use futures::future::join;
 use roost_breaks::broken;
 use roost_format::{
-    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Life, LogRecord,
-    PackedPage, Page, PageNo, keys,
+    Changes, CreationMarker, Damage, DatabaseName, DatabaseRecord, EPOCH_LEAD, Entry, Life,
+    LogRecord, PackedPage, Page, PageNo, keys,
 };
 use roost_protocol::idempotency::IdempotencyIndex;
 use rustc_hash::FxHashSet;
 
+use super::catalogue::{Testimony, look_up};
 use super::store::{PAGE_KEYS, Store};
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
@@ -31,7 +32,7 @@ const LEAST_BACKUP_LEAD: u64 = 1 << 24;
 
 /// What a name's creation marker says of its first claim.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Creation {
+pub enum Creation {
     /// There is no marker.
     Undecided,
     Confirmed,
@@ -44,11 +45,7 @@ impl Creation {
     }
 }
 
-pub(crate) async fn read_creation(
-    store: &Store,
-    why: Purpose<'_>,
-    name: &DatabaseName,
-) -> Creation {
+pub async fn read_creation(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> Creation {
     // Anything else may be a proxy's page.
     let check = |mark: &Bytes| CreationMarker::of(mark);
     let found = store.get_checked(why, &keys::creation_marker(name), None, check).await;
@@ -59,8 +56,19 @@ pub(crate) async fn has_marker(store: &Store, why: Purpose<'_>, name: &DatabaseN
     read_creation(store, why, name).await != Creation::Undecided
 }
 
-/// Whether the name has a [lender's marker](keys::lender_marker).
+/// Whether the catalogue or a lender's marker says that forks may share the name's layers.
 pub(crate) async fn is_a_lender(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
+    let (is_marked, testimony) =
+        join(has_lender_marker(store, why, name), look_up(store, why, name).boxed()).await;
+    is_marked || testimony.map_or(true, |entry| entry.is_some_and(|it| it.has_lent))
+}
+
+/// See [`keys::lender_marker`].
+pub(crate) async fn has_lender_marker(
+    store: &Store,
+    why: Purpose<'_>,
+    name: &DatabaseName,
+) -> bool {
     // Anything else may be a proxy's page.
     let check = |mark: &Bytes| mark.is_empty().then_some(()).ok_or(Damage::Malformed);
     store.get_checked(why, &keys::lender_marker(name), None, check).await.is_some()
@@ -68,10 +76,66 @@ pub(crate) async fn is_a_lender(store: &Store, why: Purpose<'_>, name: &Database
 
 /// Whether either marker shows that the name has had a record.
 pub(crate) async fn is_marked(store: &Store, why: Purpose<'_>, name: &DatabaseName) -> bool {
-    join(has_marker(store, why, name), is_a_lender(store, why, name)).await != (false, false)
+    join(has_marker(store, why, name), has_lender_marker(store, why, name)).await != (false, false)
 }
 
-pub(crate) async fn read_record(
+/// A database's record, unless the catalogue shows that it has been removed or set back.
+pub async fn read_record(
+    store: &Store,
+    why: Purpose<'_>,
+    name: &DatabaseName,
+) -> Result<(DatabaseRecord, Condition), Damaged> {
+    let (found, testimony) =
+        join(read_record_however_old(store, why, name), look_up(store, why, name).boxed()).await;
+    unless_contradicted(store, why, found?, &testimony).await
+}
+
+/// Fails if the catalogue contradicts a `record`, or the lack of one, that was read after the look-up had ended.
+///
+/// A record that is there passes while its part of the catalogue is damaged. Whoever serves it asks the
+/// [stand-in](super::catalogue::stand_in) once it has the log's commits too. The lack of a record is not believed then.
+pub(crate) fn hold_against(
+    store: &Store,
+    testimony: &Testimony,
+    name: &DatabaseName,
+    record: Option<&DatabaseRecord>,
+) -> Result<(), Damaged> {
+    let damage = match (testimony, record) {
+        (Ok(Some(_)), None) => Damage::Missing,
+        (Ok(Some(entry)), Some(record)) if record.epoch < entry.epoch => Damage::Older,
+        (Ok(_), _) => return Ok(()),
+        (Err(damaged), None) => return Err(damaged.clone()),
+        (Err(damaged), Some(_)) => {
+            store.report_damage(damaged, "only the feed vouches for this part's records");
+            return Ok(());
+        }
+    };
+    Err(Damaged::at(&keys::database(name))(damage))
+}
+
+/// The same, for what was `found` by a read beside the look-up.
+pub(crate) async fn unless_contradicted(
+    store: &Store,
+    why: Purpose<'_>,
+    found: (DatabaseRecord, Condition),
+    testimony: &Testimony,
+) -> Result<(DatabaseRecord, Condition), Damaged> {
+    let judge = |(record, when): &(DatabaseRecord, Condition)| {
+        hold_against(store, testimony, &record.name, (*when != Condition::Absent).then_some(record))
+    };
+    match judge(&found) {
+        Err(damaged) if broken!(AnEntryIsHeldAgainstAnEarlierRead) => Err(damaged),
+        // A claim and its entry may both have landed between the two reads. This one begins after the look-up.
+        Err(_) => {
+            let again = read_record_however_old(store, why, &found.0.name).boxed().await?;
+            judge(&again).map(|()| again)
+        }
+        Ok(()) => Ok(found),
+    }
+}
+
+/// For a caller that neither serves the record nor swaps it, or that asks the catalogue itself.
+pub(crate) async fn read_record_however_old(
     store: &Store,
     why: Purpose<'_>,
     name: &DatabaseName,
@@ -118,17 +182,16 @@ async fn is_later_than_a_node(store: &Store, why: Purpose<'_>, record: &Database
 /// A backup's record has no pins, and an earlier release's leads too little to be [refused](is_from_a_backup).
 /// Forks may still share its layers, so those must stay as they do after any loss of a record.
 async fn keep_forks_if_from_a_backup(store: &Store, why: Purpose<'_>, record: &mut DatabaseRecord) {
-    let Some(life) = record.life.as_mut().filter(|it| it.forks.lost_up_to.is_none()) else {
-        return;
-    };
-    if record.epoch.0.saturating_sub(store.unused_epoch().await.0) < LEAST_BACKUP_LEAD {
+    if record.forks().lost_up_to.is_some()
+        || record.epoch.0.saturating_sub(store.unused_epoch().await.0) < LEAST_BACKUP_LEAD
+    {
         return;
     }
     let key = keys::creation_marker(&record.name);
     let marker = store.get_checked(why, &key, None, |it| CreationMarker::of(it));
     let (marker, is_a_lender) = join(marker, is_a_lender(store, why, &record.name)).await;
     if is_a_lender || !matches!(marker, Some((_, Ok(it))) if !it.verdicts.has_lent) {
-        life.forks.lost_up_to = Some(record.epoch);
+        record.life.forks.lost_up_to = Some(record.epoch);
     }
 }
 
@@ -163,7 +226,7 @@ pub(crate) async fn record_or_mark(
 
 /// The first change to a page after a checkpoint is logged whole, so this reads no layer.
 /// `log` begins with the commits that the record has borrowed. If they are given by value, each is freed once it is decrypted.
-pub(crate) async fn replay(
+pub async fn replay(
     tasks: &Tasks,
     record: &mut DatabaseRecord,
     log: impl IntoIterator<Item = impl Borrow<LogRecord>>,
@@ -185,13 +248,17 @@ pub(crate) async fn replay_over(
             (logged.borrow().txid, logged.borrow().packed_under(record.life_key())?);
         drop(logged);
         let (commit, stamp) = packed.unpack()?;
-        if record.life.is_some() && !broken!(AReplayKeepsNoHistory) {
+        if record.life_key().is_some() && !broken!(AReplayKeepsNoHistory) {
             stamped.push((stamp.unwrap_or_default(), packed));
         }
-        if let Some(life) = &mut record.life
-            && let list @ Some(_) = Life::unused_offs_in(&commit.idempotency_record)
-        {
-            life.unused_offs = list;
+        if let list @ Some(_) = Life::unused_offs_in(&commit.idempotency_record) {
+            record.life.unused_offs = list;
+        }
+        for step in commit.entries.iter().flat_map(Entry::records) {
+            idempotency_records.insert(step.of_commit(txid), commit.age);
+        }
+        if let Some(additions) = record.additions_mut().filter(|_| !broken!(AReplayDropsEntries)) {
+            commit.entries.into_iter().for_each(|entry| additions.folded.apply(entry));
         }
         let applied = Changes::from_bytes(commit.changes).apply(&mut pages);
         last = (applied.map_err(|_| Damage::Malformed)?, txid, commit.age);
@@ -202,7 +269,7 @@ pub(crate) async fn replay_over(
             tasks.yield_now().await;
         }
     }
-    let mut history = record.history_mut().map(std::mem::take).unwrap_or_default();
+    let mut history = std::mem::take(&mut record.life.history);
     history.extend(record, stamped);
     record.set_history(history);
     (record.page_count, record.txid, record.age) = last;

@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_format::{Age, DatabaseName, DatabaseRecord, IdempotencyBlock};
+use roost_memory::Charge;
 use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Charge;
 use serde::{Deserialize, Serialize};
 
 use super::Storage;

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use roost_format::{Age, DatabaseRecord, History, LayerRef, MAX_INLINE_BYTES};
-use roost_protocol::idempotency::BLOCK_BYTES;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::memory::{
+use roost_memory::tuning::{
     DATABASE_BYTES, KEY_BYTES, MAX_RECOVERY_BYTES, MAX_SHARED_RECOVERY_BYTES,
     MAX_STORED_REPLY_BYTES, most_of_a_database_bytes,
 };
+use roost_memory::{Charge, Holder, OverShare, Use};
+use roost_protocol::idempotency::BLOCK_BYTES;
 
 use super::split_charge::SplitCharge;
 use crate::storage::image::Image;

@@ -22,7 +22,7 @@ use roost_protocol::scheduler::Account;
 
 use super::ledgers::{Entry, Ledgers};
 use crate::cluster::admin::Contents;
-use crate::cluster::policy::Policy;
+use crate::policy::Policy;
 use crate::request::Failure;
 use crate::timeline::{Backend, Timeline};
 use crate::world::{BoxFuture, Instant};

@@ -1,7 +1,7 @@
 //! A charge for something that several tenants add to, as when two write to one database.
 
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
-use roost_protocol::scheduler::tuning::memory::ADDED_BESIDE_INHERITED_BYTES;
+use roost_memory::tuning::ADDED_BESIDE_INHERITED_BYTES;
+use roost_memory::{Charge, Holder, Use};
 
 /// Each holder pays for what it added. Nobody records whose bytes go, so all are refunded in proportion.
 pub(super) struct SplitCharge {
@@ -74,8 +74,8 @@ impl SplitCharge {
 
 #[cfg(test)]
 mod tests {
+    use roost_memory::Ledger;
     use roost_protocol::scheduler::Account;
-    use roost_protocol::scheduler::memory::Ledger;
 
     use super::*;
 

@@ -8,6 +8,8 @@
 //! and deletes it only if that swap has won. A reader that misses an archive reads the cutoff
 //! afterwards, and so can tell expiry from damage.
 
+use std::time::Duration;
+
 use roost_breaks::broken;
 use roost_format::{ArchiveCutoff, ArchiveId, NewArchive, Stored, keys};
 
@@ -51,12 +53,17 @@ impl Draft {
 
 /// Deletes the archives that have expired both by their writers' retention and by the one in force.
 pub(crate) async fn collect(backend: &Backend) {
-    let (store, why, date) = (&backend.store, Purpose::Cleanup, backend.clock.passed());
-    let has_expired =
-        |id: &ArchiveId| backend.cluster.has_expired(id, date) || broken!(AnArchiveExpiresAtOnce);
+    let (store, why) = (&backend.store, Purpose::Cleanup);
+    let has_expired = |id: &ArchiveId| {
+        backend.cluster.has_expired(id, backend.date_for_expiry(Duration::ZERO))
+            || broken!(AnArchiveExpiresAtOnce)
+    };
     loop {
         let page = store.list_page(why, keys::ARCHIVES, None).await;
         let listed = page.iter().filter_map(|key| keys::archive_of(key));
+        if listed.clone().next().is_some_and(|first| has_expired(&first)) {
+            backend.look_for_doubts(why).await;
+        }
         let expired = Vec::from_iter(listed.take_while(has_expired));
         let Some(&last) = expired.last() else { return };
         if !broken!(AnArchiveGoesWithoutItsCutoff) && !raise_cutoff(backend, last).await {

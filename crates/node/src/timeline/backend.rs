@@ -3,25 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{TermId, keys};
+use quick_cache::UnitWeighter;
+use roost_format::{DoubtedTimes, TermId, TermRecord, keys};
+use roost_memory::Ledger;
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::Ledger;
 use tokio::sync::Mutex;
 
-use super::clock::StoreClock;
+use super::failing::FailingTimers;
 use super::written::WrittenRecords;
 use crate::cluster::Cluster;
 use crate::config::Config;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
-use crate::storage::Storage;
+use crate::storage::clock::StoreClock;
 use crate::storage::store::Store;
+use crate::storage::{Storage, cache};
 use crate::wal::mend;
 use crate::wal::pieces::Pieces;
 use crate::wal::recovery::RecoveryLogs;
 use crate::world::Instant;
 
 const SIGHTING_KEPT: Duration = Duration::from_secs(1);
+const NAMINGS_KEPT: usize = 256;
 
 /// All that it takes to read a database from the bucket, a dead owner's log included.
 pub(crate) struct Backend {
@@ -33,9 +36,16 @@ pub(crate) struct Backend {
     pub cluster: Arc<Cluster>,
     pub memory: Arc<Ledger>,
     pub recovery_logs: RecoveryLogs,
-    pub clock: StoreClock,
+    pub clock: Arc<StoreClock>,
+    /// The doubted times that the horizon of expiry has yet to pass, and when they were listed.
+    pub(super) known_doubts: parking_lot::Mutex<Option<(Instant, Vec<DoubtedTimes>)>>,
     pub pieces: Pieces,
     pub written: WrittenRecords,
+    pub failing_timers: FailingTimers,
+    /// The sealed terms whose heirs this node has had to name or to look up. All who ask share one attempt.
+    pub(super) namings: cache::Memory<TermId, Arc<TermRecord>, UnitWeighter>,
+    /// The sealed terms whose records are known to have copies, and whether those have the same heirs.
+    pub(super) copied_heirs: cache::Memory<TermId, bool, UnitWeighter>,
     /// The latest look for `fleet`: when it ended, and whether it found it.
     fleet_sighting: Mutex<Option<(Instant, bool)>>,
 }
@@ -46,13 +56,17 @@ impl Backend {
             config: cluster.config.clone(),
             tasks: storage.tasks.clone(),
             store: storage.store.clone(),
-            clock: StoreClock::new(storage.tasks.clone()),
-            pieces: Pieces::new(storage.clone(), memory.clone(), &cluster.config),
+            clock: storage.store.clock.clone(),
+            known_doubts: Default::default(),
+            pieces: Pieces::new(storage.clone(), memory.clone(), cluster.clone()),
             written: WrittenRecords::new(&cluster.config),
+            failing_timers: FailingTimers::default(),
             storage,
             cluster,
             memory,
             recovery_logs: RecoveryLogs::default(),
+            namings: cache::new(NAMINGS_KEPT, NAMINGS_KEPT as u64, UnitWeighter),
+            copied_heirs: cache::new(NAMINGS_KEPT, NAMINGS_KEPT as u64, UnitWeighter),
             fleet_sighting: Mutex::default(),
         })
     }

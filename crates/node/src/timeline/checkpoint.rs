@@ -12,10 +12,13 @@
 use futures::future::join_all;
 use roost_breaks::broken;
 use roost_engine::Cut;
-use roost_format::{DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo};
+use roost_format::catalogue::Entry;
+use roost_format::{
+    DatabaseRecord, Format, IdempotencyBlock, LayerId, NewLayer, PackedPage, PageNo,
+};
+use roost_memory::{Charge, OverShare};
 use roost_protocol::merge::{MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, OverShare};
 
 use super::compaction::{
     ExpiredReplies, Stock, affordable_merge, budget_to_shed, hoarded_bytes, keeps_returned_pages,
@@ -30,6 +33,7 @@ use super::state::{AtCut, Base, NextBase, Timeline};
 use super::writer::{Contradicted, Writer};
 use super::{key_tables, marker};
 use crate::cluster::messages::Released;
+use crate::cluster::vouching::vouch;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::image::Image;
@@ -106,7 +110,7 @@ impl Timeline {
     ) -> Checkpoint<'a> {
         let may_merge = self.unread_layers().is_empty();
         let is_hurried = then == Then::Keep && self.wanted_pins.is_a_fork_waiting();
-        let (mut cut, mut at_cut) = self.cut(cut);
+        let (mut cut, mut at_cut) = self.cut(&writer.backend, then == Then::Release, cut);
         let (old, first_inline_block) = (&at_cut.base.image, at_cut.base.first_inline_block);
         cut.pages.sort_by_key(|&(number, changed, _)| std::cmp::Reverse((changed, number)));
         let changed = cut.pages.into_iter().map(|(number, _, page)| (number, page)).collect();
@@ -140,21 +144,19 @@ impl Timeline {
         record.idempotency_records.retain(|_| !broken!(KeysDroppedAtACheckpoint));
         marker::make_sure(&writer.backend, &mut record).await;
         let mut expired = Expired::default();
-        if record.life.is_some() {
-            let backend = &writer.backend;
-            let (mut history, mut has_dropped) =
-                std::mem::take(&mut at_cut.unsaved).added_to(backend, &old.record);
-            // Only refusals and their replies could be in it, where no listing or quota would see them.
-            has_dropped |= !record.exists_with(record.page_count) && history.clear();
-            record.set_history(history);
-            if then != Then::HandOver {
-                let ((_, why), horizon) = (then.purposes(&self.account), self.horizon(backend));
-                expired =
-                    Box::pin(Expired::take(backend, why, &mut record, horizon, MAX_SPANS_EXPIRED))
-                        .await;
-            }
-            expired.needs_search |= has_dropped;
+        let backend = &writer.backend;
+        let (mut history, mut has_dropped) =
+            std::mem::take(&mut at_cut.unsaved).added_to(backend, &old.record);
+        // Only refusals and their replies could be in it, where no listing or quota would see them.
+        has_dropped |= !record.exists_with(record.page_count) && history.clear();
+        record.set_history(history);
+        if then != Then::HandOver {
+            let ((_, why), horizon) = (then.purposes(&self.account), self.horizon(backend));
+            expired =
+                Box::pin(Expired::take(backend, why, &mut record, horizon, MAX_SPANS_EXPIRED))
+                    .await;
         }
+        expired.needs_search |= has_dropped;
 
         let layers = take_stock(&at_cut.base, &record);
         Checkpoint {
@@ -209,9 +211,9 @@ impl<'a> Checkpoint<'a> {
             self.gc_intent = Some(gc_intent);
         }
         self.record.layers = self.layers.iter().map(|stock| stock.layer.reference).collect();
-        if let Some(life) = &mut self.record.life {
-            life.keep_maps(self.layers.iter().map(|it| (it.layer.reference.id, &*it.layer.index)));
-        }
+        self.record
+            .life
+            .keep_maps(self.layers.iter().map(|it| (it.layer.reference.id, &*it.layer.index)));
         let hoard_at =
             |age| self.record.layers.iter().map(|it| hoarded_bytes(it, age)).sum::<u64>();
         let at_wake = self.timeline.age_at_wake();
@@ -240,10 +242,7 @@ impl<'a> Checkpoint<'a> {
             writer.gc.visit_at(&record.name, due);
         }
         // Only just after it has shrunk, or a merge that can never be made would bring visitors for ever.
-        if record.life.is_some()
-            && record.page_count < old.record.page_count
-            && keeps_returned_pages(&record)
-        {
+        if record.page_count < old.record.page_count && keeps_returned_pages(&record) {
             writer.gc.visit_at(&record.name, writer.backend.clock.now() + FIRST_WAIT);
         }
         timeline.wanted_pins.apply_to(&mut record);
@@ -254,10 +253,18 @@ impl<'a> Checkpoint<'a> {
         let swapped = writer.swap(why, &record, version).await?;
         writer.wal.serials.lock().retire(old.record.serial);
         timeline.gate.mark_checkpointed(record.txid);
+        if old.record.is_inherited() {
+            let entry = vouch(&writer.backend.cluster, &record.name, Entry::of(&record));
+            timeline.gate.vouched.follow(&writer.tasks, entry);
+        }
         let Some(version) = swapped else {
             gc_intent.inspect(|gc_intent| gc_intent.search_at(writer.tasks.now()));
             return Ok(Checkpointed::Overtaken);
         };
+        // The claim of an epoch from before the upgrade made no entry, and may have landed too late for the migration.
+        if Entry::of(&record) != Entry::of(&old.record) || record.format() < Format::V5 {
+            vouch(&writer.backend.cluster, &record.name, Entry::of(&record));
+        }
         if let Some(gc_intent) = &gc_intent {
             gc_intent.retire_dropped(&old.layers, &record);
             expired.collect(&writer.backend, gc_intent, &record, |object| {
@@ -276,6 +283,7 @@ impl<'a> Checkpoint<'a> {
             version,
             first_blocks,
             first_inline_block: self.first_inline_block,
+            end_block: at_cut.end_block,
         };
         Ok(Checkpointed::Kept(NextBase {
             base,
@@ -368,7 +376,7 @@ impl<'a> Checkpoint<'a> {
         let were_in_memory = Vec::from_iter(held.iter().map(|block| block.replies_at.is_none()));
         let table = if has_table { Some(key_tables::build(tasks, held).await) } else { None };
         let id = LayerId { epoch: record.epoch, number: record.revision };
-        let secret = backend.secret_for_layer(record);
+        let secret = backend.tasks.secret();
         let layer = NewLayer::with_key_table(id, secret, pages, whole.clone(), table)
             .in_parts_of(backend.config.part_bytes);
         let keys = || layer.reference.kept_blocks(&layer.bytes).expect("it has just been encoded");
@@ -404,13 +412,11 @@ impl<'a> Checkpoint<'a> {
                 false => layer.object(),
             }
         }));
-        if self.must_flush()
-            && let Some(life) = &mut self.record.life
-        {
+        if self.must_flush() {
             // An object bears a revision, so a second one takes the next.
             self.record.revision += objects.len() as u64;
             let id = LayerId { epoch: self.record.epoch, number: self.record.revision };
-            objects.push(backend.flush_alone(&mut life.history, id));
+            objects.push(backend.flush_alone(&mut self.record.life.history, id));
         }
         for object in &objects {
             // Each part is written now, and deleted one day.

@@ -10,13 +10,14 @@
 //! Its first checkpoint, which is due at once, writes them. Only two could delete them meanwhile. The
 //! sweep waits while a record has such a note, and their sealed owner learns of it from the swap that it loses.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_breaks::broken;
+use roost_format::catalogue::Entry;
 use roost_format::{
-    Age, Borrowed, DatabaseRecord, Format, IdempotencyBlock, LayerId, NewLayer, Stored, keys,
+    Age, Borrowed, DatabaseRecord, IdempotencyBlock, LayerId, NewLayer, Stored, TermRecord, keys,
 };
-use roost_protocol::misses::Urgency;
 use roost_protocol::scheduler::Account;
 use roost_protocol::{misses, ownership};
 
@@ -28,14 +29,15 @@ use super::replay::{NotReplayed, Replayed, inherit_if_it_fits};
 use super::spill::Spill;
 use super::state::Timeline;
 use super::writer::Writer;
-use crate::cluster::upgrade::is_upgraded;
+use crate::cluster::indexing;
+use crate::cluster::vouching::vouch;
 use crate::config::Config;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::steps::Steps;
 use crate::storage::layer::Layer;
 use crate::storage::store::Written;
 use crate::storage::warm::Opened;
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Runtime, Version};
 
 /// If more owners than this die in a row before a checkpoint, the next writes all their commits.
 const MOST_LENDERS: usize = 4;
@@ -43,6 +45,7 @@ const MOST_LENDERS: usize = 4;
 const WORTH_BORROWING_BYTES: u64 = 64 << 10;
 
 /// A claim that has not been sent. Call `replay`, `settle_creation`, `place_commits`, `turn` and `swap`, in that order.
+/// An heir may call `inherit` in place of the last three.
 /// It may be dropped at any point before `swap`, which must be seen through.
 pub(crate) struct Claim<'a> {
     writer: &'a Writer,
@@ -78,6 +81,8 @@ pub(crate) struct Claimed<'a> {
     /// The replayed commits came so fast that the database will soon want all of its pages.
     is_busy: bool,
     spilled: Option<(NewLayer, Vec<IdempotencyBlock>)>,
+    /// The record of the term whose will stands for the swap.
+    testator: Option<Arc<TermRecord>>,
 }
 
 impl<'a> Claim<'a> {
@@ -147,13 +152,54 @@ impl<'a> Claim<'a> {
         }
     }
 
+    /// The record as it has been replayed so far.
+    pub fn record(&self) -> &DatabaseRecord {
+        &self.record
+    }
+
+    /// Whether a swap would do no more than name this term, so that being named as heir can stand for it.
+    ///
+    /// A copied bucket's will may be older than its records. But such a fleet has a new incarnation, so a skip is due.
+    pub async fn is_plain(&self) -> bool {
+        let (Writer { backend, wal, .. }, record) = (self.writer, &self.record);
+        !self.must_spill
+            && record.skip_due(backend.store.incarnation().await).is_none()
+            && wal.epochs.lock().last(&record.name) <= record.epoch
+    }
+
+    /// For the heir of a [plain](Self::is_plain) claim's record, once it has [taken](super::inheritance) that.
+    pub fn inherit(self) -> Option<Claimed<'a>> {
+        let is_busy = self.is_busy();
+        let Self { writer, account, when, mut record, replayed, .. } = self;
+        let Condition::Matches(version) = when else { return None };
+        let testator = writer.backend.cluster.roster.record(record.owner?)?;
+        writer.backend.give_life(&mut record);
+        record.pass_to(writer.term, record.txid);
+        Some(Claimed {
+            writer,
+            account,
+            record,
+            version,
+            commits: replayed.commits,
+            has_borrowed: true,
+            is_new: false,
+            is_busy,
+            spilled: None,
+            testator: Some(testator),
+        })
+    }
+
     /// Borrows or spills the replayed commits, unless they can go into the record.
     pub async fn place_commits(&mut self) {
         if broken!(ReusedEpoch) && self.record.owner.is_some() {
             self.record.revision = 0;
         }
-        let Backend { config, cluster, .. } = &*self.writer.backend;
+        let config = &self.writer.backend.config;
         self.writer.backend.give_life(&mut self.record);
+        // Commits that are borrowed must follow the record's own `txid`, so that cannot skip.
+        if self.record.skip_due(self.writer.backend.store.incarnation().await).is_some() {
+            self.abandoned = None;
+        }
         if self.must_spill {
             self.spill = Box::pin(Spill::force(self.writer, self.why, &mut self.record)).await;
             return;
@@ -163,13 +209,12 @@ impl<'a> Claim<'a> {
         let is_slow = |found: &DatabaseRecord| {
             is_slow_to_write(config, found, &self.record, self.replayed.reading, is_busy)
         };
-        if borrower.as_ref().is_some_and(is_slow) && Box::pin(is_upgraded(cluster, self.why)).await
-        {
+        if borrower.as_ref().is_some_and(is_slow) {
             (self.borrower, self.replayed.memory) = (borrower.take(), None);
         } else {
             self.spill = Box::pin(Spill::write(self.writer, self.why, &mut self.record)).await;
         }
-        let may_borrow = self.spill.is_none() && cluster.format() >= Format::V3;
+        let may_borrow = self.spill.is_none();
         let saves_much = |it: &DatabaseRecord| {
             swap_bytes(it) + WORTH_BORROWING_BYTES <= swap_bytes(&self.record)
         };
@@ -212,6 +257,7 @@ impl<'a> Claim<'a> {
             is_new,
             is_busy,
             spilled,
+            testator: None,
         })
     }
 }
@@ -222,18 +268,46 @@ impl Claimed<'_> {
     pub fn open(self, mut layers: Vec<Opened>, unread: Vec<LayerId>) -> Timeline {
         let Self { writer, account, record, version, has_borrowed, .. } = self;
         let storage = &writer.backend.storage;
+        // The dead owner may not have got so far, and its sweep comes only half a minute later.
+        if self.commits > 0 {
+            indexing::enter_record(&writer.backend.cluster, &record, None, false);
+        }
         if let Some((layer, idempotency_records)) = self.spilled {
             layers.insert(0, (Layer::spilled(storage, account, layer), idempotency_records));
         }
-        let timeline =
-            Timeline::new(storage, account.clone(), record, version, layers, unread, has_borrowed);
+        let timeline = Timeline::new(
+            &writer.backend,
+            account.clone(),
+            record,
+            version,
+            layers,
+            unread,
+            has_borrowed,
+        );
         writer.wal.epochs.lock().note(timeline.name(), timeline.epoch, &timeline.gate);
-        marker::mark_soon(writer, &timeline, self.is_new);
+        match self.testator {
+            Some(testator) => mark_once_copied(writer, &timeline, testator),
+            None => marker::mark_soon(writer, &timeline, self.is_new),
+        }
         if self.is_busy {
-            timeline.image().prefetch(Urgency::Now);
+            timeline.image().hurry(self.commits);
         }
         timeline
     }
+}
+
+/// An heir's replies wait for the copy of its testator's record, as a creator's do for the creation marker.
+fn mark_once_copied(writer: &Writer, timeline: &Timeline, testator: Arc<TermRecord>) {
+    let (backend, wal) = (writer.backend.clone(), writer.wal.clone());
+    // A will lists only databases whose markers have landed.
+    let marked = timeline.marked.clone();
+    writer.tasks.spawn(Runtime::Requests, async move {
+        if backend.copy_heirs(&testator, true).await {
+            marked.cancel();
+        } else {
+            wal.give_up("a term's heirs were named twice");
+        }
+    });
 }
 
 /// A claim that releases at once. `record` must hold all the commits of its last owner. False if
@@ -244,10 +318,18 @@ pub(crate) async fn release_unowned(
     when: Condition,
 ) -> bool {
     record.owner = None;
+    if record.life_key().is_none() {
+        backend.give_life(record);
+    }
+    backend.clock.check_stamp(record.life.history.written_at);
     backend.note_quiet(record);
     marker::make_sure(backend, record).await;
     backend.return_loans(record).await;
-    matches!(swap(backend, Purpose::Cleanup, record, when).await, Written::Won(_))
+    let has_won = matches!(swap(backend, Purpose::Cleanup, record, when).await, Written::Won(_));
+    if has_won {
+        vouch(&backend.cluster, &record.name, Entry::of(record));
+    }
+    has_won
 }
 
 /// The record as it was `found`, with the commits that have been `replayed` onto it borrowed. `None` if
@@ -257,8 +339,11 @@ fn borrow(mut found: DatabaseRecord, replayed: &DatabaseRecord) -> Option<Databa
         let (term, epoch) = (found.owner?, found.epoch);
         found.borrowed.push(Borrowed { term, epoch, last: replayed.txid });
     }
-    if found.life.is_none() && !broken!(ABorrowerLeavesOutItsKey) {
+    // The new epoch has the format that the claim gave it.
+    if found.life_key().is_none() {
         found.life = replayed.life.clone();
+    } else if found.additions().is_none() {
+        found.life.additions = replayed.additions().cloned();
     }
     (1..=MOST_LENDERS).contains(&found.borrowed.len()).then_some(found)
 }
@@ -288,9 +373,10 @@ fn swap_bytes(record: &DatabaseRecord) -> u64 {
 
 /// The claim itself, which has had its turn. `None` if the record has changed since it was read.
 async fn take(writer: &Writer, record: &mut DatabaseRecord, when: Condition) -> Option<Version> {
+    let incarnation = writer.backend.store.incarnation().await;
     let own_earlier = (record.owner == Some(writer.term)).then_some(record.serial);
     (record.owner, record.serial) = (Some(writer.term), writer.wal.serials.lock().issue());
-    record.skip_txids_if_restored();
+    record.enter(incarnation);
     record.wakes += 1;
     record.epoch = record.epoch.max(writer.wal.epochs.lock().last(&record.name));
     let written = swap(&writer.backend, Purpose::InTurn, record, when).await;

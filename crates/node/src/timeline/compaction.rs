@@ -11,8 +11,8 @@ use roost_format::{
     Age, DatabaseRecord, IdempotencyBlock, LayerRef, MAX_INLINE_BYTES, PAGE_BYTES, PackedPage,
     PageNo,
 };
+use roost_memory::{Charge, OverShare};
 use roost_protocol::merge::{LayerSize, MAX_MERGE_BYTES, MAX_RELEASE_MERGE_BYTES, Merge};
-use roost_protocol::scheduler::memory::{Charge, OverShare};
 
 use super::state::{Base, Timeline};
 use crate::request::Damaged;

@@ -9,20 +9,23 @@
 //! | change | first write | second write |
 //! |---|---|---|
 //! | a deletion | the same record, with an announcement | the void record |
+//! | the same, if the record is lost | an announcement's head, in front of what is left | the void record |
 //! | a name's first use | the first claim | the creation marker |
 //! | a fork, an import, or a use after a deletion | a claim of a void record | the new record, or a commit |
 //!
 //! A living owner answers once its second write has ended. A successor's claim makes a late swap lose.
 
 use bytes::Bytes;
-use roost_format::{CreationMarker, DatabaseRecord, Stored, keys};
+use roost_format::{
+    CreationMarker, Damage, DatabaseRecord, RecordHead, Stored, Summary, TermId, keys,
+};
 use roost_protocol::scheduler::Account;
 
 use super::state::Timeline;
 use crate::runtime::purpose::Purpose;
 use crate::storage::record::{Creation, read_creation};
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Version};
+use crate::world::{Condition, Object, Version};
 
 impl Timeline {
     /// The first write of a deletion. It writes the stored record again, and not the state in memory,
@@ -54,11 +57,76 @@ pub(crate) async fn announce_deletion_if(
     let found = store.read::<DatabaseRecord>(why, &key).await.ok().flatten();
     let (mut record, version) = found
         .filter(|(record, version)| record.name == account.database && is_ours(record, version))?;
+    record.give_life(|| store.tasks.random());
     record.announce_deletion();
     let when = Condition::Matches(version.clone());
     match store.write(why, &key, record.encode(), when).await {
         Written::Won(won) => Some((record.revision, won)),
         Written::Lost(_) => Some((record.revision, version)),
+    }
+}
+
+/// For a wake that cannot claim a record which announces a deletion. Whoever announced it swaps on the
+/// version that it then read, so once this returns that deletion has landed or never will.
+pub(crate) async fn withdraw_deletion(store: &Store, account: &Account) {
+    let (why, key) = (Purpose::Client(account), keys::database(&account.database));
+    if let Ok(Some((mut record, version))) = store.read::<DatabaseRecord>(why, &key).await
+        && record.name == account.database
+        && record.head().announces_deletion()
+    {
+        record.revision += 1;
+        record.life.announces_deletion = false;
+        store.write(why, &key, record.encode(), Condition::Matches(version)).await;
+    }
+}
+
+/// The first write of a deletion whose record cannot be read, or believed. Returns the condition of the second.
+///
+/// A listing reads no more than a record's length and its head. So this puts the head of an announcement in front
+/// of whatever is there. The object fails its checksum as it did, and no byte of it is lost.
+pub(crate) async fn announce_in_front(
+    store: &Store,
+    account: &Account,
+    (owner, judged): (TermId, Condition),
+) -> Condition {
+    let mut head =
+        DatabaseRecord { owner: Some(owner), ..DatabaseRecord::unused(account.database.clone()) };
+    head.give_life(|| store.tasks.random());
+    head.announce_deletion();
+    let is_judged = |found: Option<&Object>| judged.holds_for(found);
+    put_in_front(store, account, &head.encode(), is_judged).await.map_or(judged, Condition::Matches)
+}
+
+/// For a look that finds the record unreadable. Once this returns, a deletion that was
+/// [announced](announce_in_front) has landed or never will. True if there was one.
+pub(crate) async fn withdraw_from_front(store: &Store, account: &Account) -> bool {
+    let mut was_announced = false;
+    let announces = |found: Option<&Object>| {
+        let damaged = found.filter(|it| DatabaseRecord::decode(&it.bytes) == Err(Damage::Checksum));
+        let head = damaged.and_then(|it| RecordHead::of(&it.bytes));
+        was_announced = head.is_some_and(|head| head.announces_deletion());
+        was_announced
+    };
+    put_in_front(store, account, &[0], announces).await;
+    was_announced
+}
+
+async fn put_in_front(
+    store: &Store,
+    account: &Account,
+    head: &[u8],
+    is_wanted: impl FnOnce(Option<&Object>) -> bool,
+) -> Option<Version> {
+    let (why, key) = (Purpose::Client(account), keys::database(&account.database));
+    let found = store.get(why, &key, None).await;
+    is_wanted(found.as_ref()).then_some(())?;
+    let mut bytes = [head, found.as_ref().map_or(&[], |it| &it.bytes), &[0]].concat();
+    while Summary::of_length(bytes.len() as u64).is_some() {
+        bytes.push(0);
+    }
+    match store.write(why, &key, bytes.into(), Condition::of(found)).await {
+        Written::Won(version) => Some(version),
+        Written::Lost(_) => None,
     }
 }
 
@@ -76,7 +144,7 @@ pub(super) async fn settle_creation(
     let key = keys::creation_marker(&record.name);
     let mut creation = read_creation(store, why, &record.name).await;
     if creation == Creation::Undecided {
-        let marker = if is_wanted { Bytes::new() } else { CreationMarker::abandoned(record) };
+        let marker = if is_wanted { Bytes::new() } else { CreationMarker::abandoned() };
         creation = match store.write(why, &key, marker.clone(), Condition::Absent).await {
             Written::Lost(Some(first)) => Creation::of(&first.bytes),
             _ => Creation::of(&marker),

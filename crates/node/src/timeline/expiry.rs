@@ -4,6 +4,9 @@
 //! and a GC intent is published before the swap is sent. An owner does it with a checkpoint. For a
 //! sleeper, a *visitor* does, whom a note under `searches/` brings.
 
+use std::time::Duration;
+
+use roost_breaks::broken;
 use roost_format::{DatabaseRecord, History, Manifest, ObjectRef, Point, Timestamp};
 use roost_protocol::retention::{MOST_STAMP_ERROR, first_end, garbage};
 
@@ -11,7 +14,11 @@ use super::backend::Backend;
 use super::gc::GcIntent;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
+use crate::storage::doubted_times;
 use crate::storage::history::HistoryReader;
+
+/// A clock that was wrong by years must not keep deleted rows for years.
+const LONGEST_HOLD: Duration = Duration::from_secs(24 * 3600);
 
 /// What a draft has taken out of a history.
 #[derive(Default)]
@@ -29,20 +36,23 @@ impl Expired {
         backend: &Backend,
         why: Purpose<'_>,
         record: &mut DatabaseRecord,
-        horizon: Timestamp,
+        mut horizon: Timestamp,
         most: usize,
     ) -> Self {
         let (name, mut expired) = (record.name.clone(), Self::default());
-        if let Some(history) = record.history_mut() {
-            let reader = HistoryReader { store: &backend.store, why, name: &name };
-            for _ in 0..most {
-                if first_end(history).is_none_or(|ended| ended > horizon) {
-                    break;
-                }
-                expired.take_first(reader, history, horizon).await;
-            }
-            expired.spare_what_is_shared(reader, history).await;
+        if first_end(record.history()).is_some_and(|ended| ended <= horizon) {
+            backend.look_for_doubts(why).await;
+            horizon = horizon.min(backend.horizon(Duration::ZERO));
         }
+        let history = &mut record.life.history;
+        let reader = HistoryReader { store: &backend.store, why, name: &name };
+        for _ in 0..most {
+            if first_end(history).is_none_or(|ended| ended > horizon) {
+                break;
+            }
+            expired.take_first(reader, history, horizon).await;
+        }
+        expired.spare_what_is_shared(reader, history).await;
         expired
     }
 
@@ -115,13 +125,38 @@ impl Expired {
 }
 
 impl Backend {
+    /// The history that ended up to this time may expire, if that is put off by `held_for`.
+    pub fn horizon(&self, held_for: Duration) -> Timestamp {
+        self.cluster.horizon(self.date_for_expiry(held_for))
+    }
+
+    /// A date that has passed. It stands still while its horizon would be among doubted times, since a
+    /// state whose end is stamped there may have lasted until the last of them.
+    pub(super) fn date_for_expiry(&self, held_for: Duration) -> Timestamp {
+        let date = self.clock.passed() - held_for;
+        let (horizon, known) = (self.cluster.horizon(date), self.known_doubts.lock());
+        let around = known.iter().flat_map(|(_, all)| all).filter(|it| it.contains(horizon));
+        let hold = around.map(|it| horizon.since(it.from) + Timestamp::TICK).max();
+        date - hold.filter(|_| !broken!(ExpiryIgnoresDoubts)).unwrap_or_default().min(LONGEST_HOLD)
+    }
+
+    /// For one who is about to expire something. A node lists the doubted times no more often than it reads the clock.
+    pub(super) async fn look_for_doubts(&self, why: Purpose<'_>) {
+        let (now, every) = (self.tasks.now(), self.cluster.retain().look_every());
+        if self.known_doubts.lock().as_ref().is_none_or(|(listed, _)| now - *listed >= every) {
+            let since = self.cluster.horizon(self.clock.passed()) - LONGEST_HOLD;
+            let found = doubted_times::after(&self.store, why, since).await;
+            *self.known_doubts.lock() = Some((now, found));
+        }
+    }
+
     /// Has a record that is about to be swapped in say how long its database has had no write.
     ///
     /// A deletion may rest on that, and a stamp can be too early by any pause that its node missed. So the stamp
     /// counts only for the time in which this node has watched the store's clock, and the record's date for the rest.
     pub(super) fn note_quiet(&self, record: &mut DatabaseRecord) {
         let txid = record.txid;
-        let Some(history) = record.history_mut() else { return };
+        let history = &mut record.life.history;
         // First, so that a reading which shows a jump cannot count here and not below.
         let now = self.clock.at_least();
         let by_stamp = history.written_at.max(self.clock.trusted_since()) + MOST_STAMP_ERROR;
@@ -137,7 +172,7 @@ impl Backend {
         if record.history_expires_by_itself() {
             return None;
         }
-        let history = record.history_mut()?;
+        let history = &mut record.life.history;
         let now = self.clock.now();
         history.visit_due =
             self.cluster.retain().next_visit(history, now).filter(|_| history.visit_due <= now)?;

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_breaks::broken;
-use roost_format::{DatabaseName, DatabaseRecord, Epoch, ForkId, Format, LayerRef, Subject};
+use roost_format::{DatabaseName, DatabaseRecord, Epoch, ForkId, LayerRef, Subject};
 use roost_protocol::scheduler::Account;
 
 use super::backend::Backend;
@@ -43,8 +43,7 @@ impl Timeline {
         let image = self.image();
         let layers = || image.record.layers.iter();
         let bytes = layers().map(LayerRef::most_bytes).fold(0, u64::saturating_add);
-        self.has_life()
-            && image.record.forks().has_room()
+        image.record.forks().has_room()
             && layers().all(|layer| layer.secret().is_some())
             && layers().filter(|layer| layer.id.is_on_loan()).count()
                 <= MAX_LAYERS_ON_LOAN.max((bytes >> 22) as usize)
@@ -92,8 +91,7 @@ impl Backend {
 
     /// For the record that takes the place of a lost one, which may have had pins.
     pub fn keep_for_unknown_forks(&self, record: &mut DatabaseRecord, up_to: Epoch) {
-        self.cluster.learn_format(Format::V4);
         self.give_life(record);
-        record.life.iter_mut().for_each(|life| life.forks.lost_up_to = Some(up_to));
+        record.life.forks.lost_up_to = Some(up_to);
     }
 }

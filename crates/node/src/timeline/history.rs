@@ -208,11 +208,10 @@ impl Backend {
         record: &mut DatabaseRecord,
         layer: &mut NewLayer,
     ) -> NewObject {
-        let has_any =
-            |history: &&mut History| history.inline_bytes() > 0 && !history.is_all_archived();
-        let Some(history) = record.history_mut().filter(has_any) else {
+        let history = &mut record.life.history;
+        if history.inline_bytes() == 0 || history.is_all_archived() {
             return layer.object();
-        };
+        }
         let assemble = |sections| NewObject::behind(layer, sections, self.config.part_bytes);
         history.flush(|| self.tasks.secret(), assemble)
     }

@@ -7,7 +7,7 @@
 //! them therefore keeps them in memory as well, and its tables serve only a successor, which may be smaller.
 
 use roost_format::{Age, IdempotencyBlock, LayerRef};
-use roost_protocol::scheduler::tuning::memory::MAX_RECOVERY_BYTES;
+use roost_memory::tuning::MAX_RECOVERY_BYTES;
 
 use super::backend::Backend;
 use crate::config::Config;

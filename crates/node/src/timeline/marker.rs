@@ -1,7 +1,8 @@
 //! Telling a database that was never used from one whose record has been removed.
 //!
-//! Every other object is vouched for by a record that names it. A record has only its creation marker,
+//! Every other object is vouched for by a record that names it. A record has its creation marker,
 //! which is written after it, so that no crash can leave a mark alone. No reply tells of a commit before then.
+//! From format 5 on the [catalogue](crate::storage::catalogue) vouches for it too, from some seconds later.
 //!
 //! A record is also the only list of the forks that share its database's layers. So before a database first
 //! lends any, it gets a second marker, which no backup has and nothing rewrites. While that is there, the name
@@ -10,11 +11,13 @@
 //! A rule that expires old objects would take them all. It would also take `fleet`, which is the oldest of
 //! all. So while that is missing, no name is taken to be unused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
+use roost_format::keys::Shard;
 use roost_format::{
     CreationMarker, Damage, DatabaseName, DatabaseRecord, MAX_INLINE_BYTES, Stored, keys,
 };
@@ -26,32 +29,44 @@ use super::writer::Writer;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::unless;
-use crate::storage::record::{Creation, has_marker, is_a_lender, is_marked, record_or_mark};
+use crate::storage::catalogue::look_up_for;
+use crate::storage::record::{
+    Creation, has_lender_marker, has_marker, record_or_mark, unless_contradicted,
+};
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Runtime};
 
 /// How often a fork whose writes of its parent's markers are unanswered looks whether another's have landed.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
+/// What a wake knows before it has read anything.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Expected {
+    /// The marker is then read at once, and the lack of one is taken for the lack of a record. That is only a
+    /// guess, which the caller's conditional write must put to the test.
+    pub looks_new: bool,
+    /// A failover is under way, and clients are waiting for reads. A record that names an owner is then left for the caller
+    /// to look up, since a will may vouch for it.
+    pub is_in_a_rush: bool,
+}
+
 /// A database's record, for a client. If it has none, a conditional write or a listing must confirm
 /// that before the client is told anything.
-///
-/// If the database `looks_new`, its marker is read at once, and the lack of one is taken for the lack
-/// of a record. That is only a guess, which the caller's conditional write must put to the test.
 pub(crate) async fn find_record(
     writer: &Writer,
     account: &Account,
-    looks_new: bool,
+    Expected { looks_new, is_in_a_rush }: Expected,
 ) -> Result<(DatabaseRecord, Condition), Damaged> {
     let Writer { backend, .. } = writer;
     let written = backend.written.txid(&account.database);
-    let is_marked = backend.store.race(account, 0, |store, account| async move {
-        is_marked(&store, Purpose::Client(&account), &account.database).await
-    });
+    let testimony = look_up_for(&backend.store, account).boxed().shared();
     // Whether a marker is there, and whether `fleet` is.
+    let is_marked = is_marked(&backend.store, account, testimony.clone());
     let evidence = join(is_marked, backend.has_fleet_record(account)).boxed().shared();
     let is_unused = async {
-        if !looks_new || evidence.clone().await != (false, true) {
+        if !looks_new
+            || join(evidence.clone(), testimony.clone()).await != ((false, true), Ok(None))
+        {
             std::future::pending::<()>().await;
         }
     };
@@ -62,11 +77,17 @@ pub(crate) async fn find_record(
                 store.read(Purpose::Client(&account), &keys::database(&account.database)).await
             });
         let is_marked = evidence.clone().map(|(is_marked, _)| is_marked);
-        match record_or_mark(&backend.store, why, name, first.await?, is_marked).await? {
+        let found =
+            async { record_or_mark(&backend.store, why, name, first.await?, is_marked).await };
+        let meanwhile = OptionFuture::from((!is_in_a_rush).then(|| testimony.clone()));
+        match join(found, meanwhile).await.0? {
             (_, Condition::Absent) if !evidence.clone().await.1 => {
                 Err(Damaged::at(keys::FLEET)(Damage::Missing))
             }
-            found => Ok(found),
+            found if is_in_a_rush && found.0.owner.is_some() => Ok(found),
+            found => {
+                unless_contradicted(&backend.store, why, found, &testimony.clone().await).await
+            }
         }
     };
     let unused = || Ok((DatabaseRecord::unused(account.database.clone()), Condition::Absent));
@@ -78,6 +99,21 @@ pub(crate) async fn find_record(
         return Err(Damaged::at(&keys::database(&record.name))(Damage::Older));
     }
     Ok((record, when))
+}
+
+/// Whether either marker shows that the name has had a record. A complete part of the catalogue knows of every lender.
+async fn is_marked(store: &Arc<Store>, account: &Account, looked_up: impl Future) -> bool {
+    let has_marker = store.race(account, 0, |store, account| async move {
+        has_marker(&store, Purpose::Client(&account), &account.database).await
+    });
+    let has_lender_marker = async {
+        looked_up.await;
+        let read = store.race(account, 0, |store, account| async move {
+            has_lender_marker(&store, Purpose::Client(&account), &account.database).await
+        });
+        !store.catalogue.is_complete(Shard::of_name(&account.database)) && read.await
+    };
+    join(has_marker, has_lender_marker).await != (false, false)
 }
 
 /// With the condition on which it can be replaced.
@@ -106,7 +142,7 @@ pub(crate) async fn write(
 /// Makes sure that the loss of the database's record cannot hide that it has pins. False if the marker is damaged.
 pub(super) async fn note_lending(backend: &Backend, account: &Account) -> bool {
     let (store, why, name) = (&backend.store, Purpose::Client(account), &account.database);
-    let look = || join(read(backend, account), is_a_lender(store, why, name));
+    let look = || join(read(backend, account), has_lender_marker(store, why, name));
     // Some stores answer one write of a key a second, and a burst of first forks all write the same two.
     let until_noted = || async {
         loop {
@@ -137,7 +173,7 @@ async fn mark_as_lender(store: &Store, why: Purpose<'_>, name: &DatabaseName) {
 
 /// For a database that has pins, which an earlier release made without a lender's marker.
 pub(crate) async fn note_earlier_lending(store: &Store, name: &DatabaseName) {
-    if !is_a_lender(store, Purpose::Cleanup, name).await {
+    if !has_lender_marker(store, Purpose::Cleanup, name).await {
         mark_as_lender(store, Purpose::Cleanup, name).await;
     }
 }

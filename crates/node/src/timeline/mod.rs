@@ -23,6 +23,7 @@
 //! - A record holds only commits that are durable in a log, and names only layers that have landed.
 //! - A record changes only by compare-and-swap, and by one task at a time: the claim, and after it
 //!   whoever holds the database's maintenance lock.
+//! - A record that a will lists is swapped only by its heir, or once that is sealed too (`heirs`).
 //! - A log may drop a commit only once a swap has shown that the record no longer needs it.
 //! - A layer is deleted only after a swap of the deleter's own has ruled out every reference to it.
 //!   A term publishes a GC intent before it writes or drops one, so a crash leaves none unfound.
@@ -36,9 +37,13 @@ mod compaction;
 pub(crate) mod deferred;
 mod existence;
 mod expiry;
+pub(crate) mod failing;
+mod fork_notes;
 mod forks;
 mod gc;
+mod heirs;
 mod history;
+mod inheritance;
 mod key_tables;
 mod life;
 pub(crate) mod marker;
@@ -46,6 +51,7 @@ pub(crate) mod orphans;
 mod pins;
 mod replacement;
 mod replay;
+mod sheets;
 mod slices;
 mod spill;
 mod state;
@@ -57,9 +63,12 @@ pub(crate) use self::backend::Backend;
 pub(crate) use self::checkpoint::{Checkpointed, Then};
 pub(crate) use self::claim::{Claim, Claimed, release_unowned};
 pub(crate) use self::compaction::{ExpiredReplies, keeps_returned_pages};
-pub(crate) use self::existence::announce_deletion_if;
+pub(crate) use self::existence::{
+    announce_deletion_if, announce_in_front, withdraw_deletion, withdraw_from_front,
+};
 pub(crate) use self::expiry::Expired;
 pub(crate) use self::gc::GcIntent;
+pub(crate) use self::heirs::{choose_heirs, copied_record, oldest_stand_in};
 pub(crate) use self::pins::Pins;
 pub(crate) use self::replacement::NewContents;
 pub(crate) use self::replay::{NotReplayed, inherit, inherit_if_it_fits};

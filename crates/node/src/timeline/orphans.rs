@@ -9,15 +9,17 @@
 
 use futures::TryStreamExt;
 use roost_breaks::broken;
-use roost_format::{Damage, DatabaseName, DatabaseRecord, LayerId, PartId, keys};
+use roost_format::{Damage, DatabaseName, DatabaseRecord, LayerId, PartId, TermState, keys};
 use roost_protocol::ownership::is_orphan;
 use rustc_hash::FxHashSet;
 
+use super::backend::Backend;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::history::HistoryReader;
 use crate::storage::record::read_record;
 use crate::storage::store::Store;
+use crate::wal::recovery::Unreadable;
 use crate::world::Condition;
 
 /// The parts of layers that neither a record nor its history names.
@@ -29,13 +31,29 @@ pub(crate) struct Strays {
 }
 
 /// `None` if there are none.
-pub(crate) async fn find(store: &Store, name: &DatabaseName) -> Result<Option<Strays>, Damaged> {
+pub(crate) async fn find(
+    backend: &Backend,
+    name: &DatabaseName,
+) -> Result<Option<Strays>, Damaged> {
+    let store = &*backend.store;
     let listed = store.list(Purpose::Cleanup, &keys::layers(name), None).await;
     if listed.is_empty() {
         return Ok(None);
     }
-    let (record, when) = read_record(store, Purpose::Cleanup, name).await?;
+    let (mut record, when) = read_record(store, Purpose::Cleanup, name).await?;
     let mut parts: Vec<_> = listed.iter().filter_map(|key| keys::part_of(name, key)).collect();
+    // An heir writes layers in an epoch that no stored record bears yet.
+    if parts.iter().any(|part| part.layer.epoch > record.epoch)
+        && let Some(owner) = record.owner
+        && backend.cluster.read_term(owner).await.is_some_and(|it| it.0.state == TermState::Sealed)
+    {
+        Box::pin(backend.follow_will(Purpose::Cleanup, &mut record)).await.map_err(
+            |it| match it {
+                Unreadable::Stale => Damaged::at(&keys::database(name))(Damage::Changing),
+                Unreadable::Damaged(damaged) => damaged,
+            },
+        )?;
+    }
     // They were listed first, so this record has been put back. Each swap would take it an epoch
     // nearer to theirs, until a later search took them for orphans.
     if parts.iter().any(|part| part.layer.epoch > record.epoch) {

@@ -4,9 +4,13 @@
 //! transaction. So it is atomic, it ends the epoch and with it every open transaction, and no
 //! commit from before it is ever replayed on top. Idempotency records are carried over, its own among them.
 
+use std::borrow::Cow;
+
 use roost_breaks::broken;
 use roost_engine::Cut;
-use roost_format::{DatabaseRecord, IdempotencyBlock, IdempotencyRecord};
+use roost_format::catalogue::Entry;
+use roost_format::{DatabaseRecord, Format, IdempotencyBlock, IdempotencyRecord, LogRecord};
+use tokio_util::sync::DropGuard;
 
 use super::backend::Backend;
 use super::deferred::defer_visits;
@@ -18,9 +22,13 @@ use super::spill::Spill;
 use super::state::{AtCut, Timeline};
 use super::writer::{Contradicted, Writer};
 use crate::cluster::admin::{AdminKind, Contents, Replacement};
+use crate::cluster::indexing;
+use crate::cluster::keepers::Receipt;
+use crate::cluster::vouching::vouch;
 use crate::replies::replacements;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
+use crate::storage::record::read_record_however_old;
 
 /// What takes a database's place.
 pub(crate) struct NewContents<'a> {
@@ -30,11 +38,48 @@ pub(crate) struct NewContents<'a> {
     /// Not of a name that stands for no database. That is refused, and so must erase nothing.
     is_deletion: bool,
     is_fork: bool,
+    /// An import has passed an integrity check. A fork or a restore may bring a state from before one.
+    has_checked_indexes: bool,
     /// Whether the name stood for a database until now.
     existed: bool,
+    /// It is true until the contents have been searched.
+    pub may_have_timers: bool,
 }
 
 impl Timeline {
+    /// Begins the two writes for which a replacement must wait, since it is in no log and this node may die just after it.
+    ///
+    /// This epoch's entry in the catalogue shows that the record from before it is an older one. A note in the log has the
+    /// sweep look at the record, end the epoch so that no swap can land later, and tell the index what it has found.
+    pub fn prepare_replacement(&self, writer: &Writer) -> impl Future<Output = ()> + use<> {
+        let (backend, gate) = (&writer.backend, self.gate.clone());
+        let has_note =
+            backend.cluster.config.format >= Format::V5 && !broken!(AReplacementLeavesNoNote);
+        let mut note = self.note.lock();
+        if has_note && note.is_none() {
+            let needless = Receipt::default();
+            *note = Some(needless.complete_on_drop());
+            gate.keep_note_until(needless);
+            let note = LogRecord::note(self.name().clone(), self.epoch);
+            writer.wal.append(&self.account, note, gate.clone());
+        }
+        let record = &self.image().record;
+        // The claim of an epoch from before the upgrade made no entry.
+        let receipt = match record.format() < Format::V5 {
+            true => vouch(&backend.cluster, &record.name, Entry::of(record)),
+            false => self.gate.vouched.clone(),
+        };
+        receipt.hurry();
+        async move {
+            if has_note {
+                gate.until_note_is_durable().await;
+            }
+            if !broken!(AReplacementOutrunsItsEntry) {
+                receipt.until_complete().await;
+            }
+        }
+    }
+
     /// Ends the epoch with `new` in the place of all commits up to the engine's last `cut`. The engine
     /// must be closed, and `gc_intent` is needed if the database has objects.
     ///
@@ -46,7 +91,8 @@ impl Timeline {
         new: &NewContents<'_>,
         gc_intent: Option<&GcIntent>,
     ) -> Result<bool, Contradicted> {
-        let (cut, AtCut { base, end_block, unsaved, .. }) = self.cut(cut);
+        let (cut, at_cut) = self.cut(&writer.backend, false, cut);
+        let (life, AtCut { base, end_block, unsaved, .. }) = (at_cut.life(), at_cut);
         if !broken!(NoGateOnReplacements) {
             self.gate.pass(cut.txid).await;
         }
@@ -61,6 +107,7 @@ impl Timeline {
             txid: cut.txid,
             age: self.age(writer.tasks.now()),
             idempotency_records: self.idempotency_blocks(0..end_block),
+            life,
             ..old.clone()
         };
         let why = Purpose::Client(&self.account);
@@ -75,10 +122,11 @@ impl Timeline {
                 .store
                 .report_damage(&damaged, "some keys are kept without their replies");
         }
+        let (unused_offs, earlier_due_ms) = (last.life.unused_offs.clone(), last.due_ms());
         let mut record = new.record_after(writer, last).await;
         // They are about the database's clients, which outlast its contents.
-        if let Some(life) = record.life.as_mut().filter(|_| !new.is_deletion) {
-            life.unused_offs = self.unused_offs();
+        if !new.is_deletion {
+            record.life.unused_offs = unused_offs;
         }
         new.carry_history(&writer.backend, unsaved, old, &mut record).await;
         writer.backend.return_loans(&mut record).await;
@@ -90,7 +138,25 @@ impl Timeline {
             Box::pin(Spill::write_with_key_table(writer, why, &mut record)).await
         };
         let why = if new.is_fork { Purpose::Hurried(&self.account) } else { why };
+        // From here on the note must outlast the timeline, until the index has the outcome.
+        self.note.lock().take().map(DropGuard::disarm);
         let has_won = writer.swap(why, &record, base.version).await?.is_some();
+        let outcome = match has_won {
+            true => Some(Cow::Borrowed(&record)),
+            false => {
+                let later = read_record_however_old(&writer.backend.store, why, self.name()).await;
+                later
+                    .ok()
+                    .map(|it| Cow::Owned(it.0))
+                    .filter(|it: &Cow<DatabaseRecord>| it.epoch > self.epoch)
+            }
+        };
+        if let Some(outcome) = outcome {
+            let cluster = &writer.backend.cluster;
+            let indexed =
+                indexing::enter_record(cluster, &outcome, earlier_due_ms, new.may_have_timers);
+            self.gate.keep_note_until(indexed);
+        }
         if has_won {
             spill.map(Spill::named);
             if let Some(gc_intent) = gc_intent {
@@ -118,7 +184,16 @@ impl<'a> NewContents<'a> {
         let idempotency_record = replacements::own_record(replacement, existed);
         let (is_deletion, is_fork) =
             (replacement.kind.is_deletion() && existed, replacement.kind == AdminKind::Fork);
-        Self { contents, idempotency_record, is_deletion, is_fork, existed }
+        let has_checked_indexes = !matches!(replacement.kind, AdminKind::Fork | AdminKind::Restore);
+        Self {
+            contents,
+            idempotency_record,
+            is_deletion,
+            is_fork,
+            has_checked_indexes,
+            existed,
+            may_have_timers: contents.page_count > 0,
+        }
     }
 
     /// The release that puts these contents in the place of a database's `last` state.
@@ -131,13 +206,26 @@ impl<'a> NewContents<'a> {
             erase_replies(&writer.tasks, &mut last.idempotency_records).await;
             last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
         }
+        let lost_keys = last.additions().and_then(|additions| additions.folded.lost_keys);
         writer.backend.renew_life(&mut last, &contents.layers, self.is_deletion);
+        writer.backend.failing_timers.note(&last.name, &Default::default());
+        if self.has_checked_indexes {
+            last.note_indexes_checked();
+        }
+        let own = &match last.additions_mut() {
+            Some(additions) => {
+                additions.folded.lost_keys = lost_keys;
+                additions.folded.expect_timers(self.may_have_timers);
+                own.clone()
+            }
+            None => IdempotencyRecord { annex: None, ..own.clone() },
+        };
         // The layers are about to go. A salvage carries over no more than their key tables have.
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
         last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
         marker::make_sure(&writer.backend, &mut last).await;
-        if let (Some(life), Some(parent)) = (&mut last.life, contents.lender()) {
-            life.forks.add_loan(parent.clone(), last.epoch);
+        if let Some(parent) = contents.lender() {
+            last.life.forks.add_loan(parent.clone(), last.epoch);
         }
         DatabaseRecord {
             owner: None,
@@ -161,8 +249,10 @@ impl<'a> NewContents<'a> {
         old: &DatabaseRecord,
         record: &mut DatabaseRecord,
     ) {
-        let keeps_past = self.existed && !self.is_deletion && old.life.is_some();
+        let keeps_past = self.existed && !self.is_deletion && old.life_key().is_some();
         record.set_history(unsaved.replaced_by(backend, old, record, keeps_past));
+        let times = backend.clock.both_times(record.history().written_at);
+        record.additions_mut().into_iter().for_each(|it| it.folded.disputes.note(times));
         if let Some(due) = backend.plan_visit(record) {
             // A replacement is in no log, so this term's sweep would not know that a note was owed.
             defer_visits(backend, vec![record.name.clone()], due).await;

@@ -11,12 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, join};
+use futures::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use roost_breaks::broken;
-use roost_format::{Damage, DatabaseRecord, LogRecord, TermId, TermRecord, TermState, keys};
+use roost_format::{
+    Damage, DatabaseName, DatabaseRecord, Epoch, LogRecord, TermId, TermRecord, TermState, keys,
+};
+use roost_memory::{Charge, Holder, Use};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Holder, Use};
 
 use super::backend::Backend;
 use crate::request::Damaged;
@@ -237,9 +239,43 @@ pub(super) async fn fenced_log(
 /// back, and replaying the log onto it would give an older state than clients have seen.
 async fn why_superseded(store: &Store, why: Purpose<'_>, record: &DatabaseRecord) -> Unreadable {
     match read_record(store, why, &record.name).await {
-        Ok((now, _)) if now != *record => Unreadable::Stale,
+        Ok((now, _)) if now.has_replaced(record) => Unreadable::Stale,
+        Ok((now, _)) if now != *record && !record.is_inherited() => Unreadable::Stale,
         Ok(_) => Unreadable::Damaged(Damaged::at(&keys::database(&record.name))(Damage::Older)),
         Err(damaged) => Unreadable::Damaged(damaged),
+    }
+}
+
+impl Backend {
+    /// The last epoch of a database in the log of a term that is over, once that is sealed. A damaged index stops
+    /// only the databases that need it, so it counts for nothing here.
+    pub async fn last_epoch_in_log(
+        &self,
+        why: Purpose<'_>,
+        dead: TermId,
+        name: &DatabaseName,
+    ) -> Epoch {
+        // A holder that has sealed itself may be gone before it has told anyone, and then a read is the quickest news.
+        let roster = &self.cluster.roster;
+        if roster.seal_step(dead).is_some() && !roster.is_awaited(dead) {
+            self.cluster.follow_seal(dead);
+            self.cluster.read_term(dead).await;
+        }
+        let indexes_of = async |term: Option<Arc<TermRecord>>| {
+            let packs = term.iter().flat_map(|term| &term.packs);
+            let index = |pack| self.recovery_logs.index(&self.store, why, pack);
+            join_all(Vec::from_iter(packs.map(index))).await
+        };
+        // Most of the packs are known already, and their indexes are kept.
+        let known = roster.record(dead).filter(|it| it.state != TermState::Sealed);
+        let (sealed, _) = join(reached(self, dead, TermState::Sealed), indexes_of(known)).await;
+        let indexes = indexes_of(sealed.ok()).await;
+        if indexes.iter().any(Result::is_err) {
+            // It has probably been swept, and then the next wake need not try.
+            self.cluster.read_term(dead).await;
+        }
+        let shares = indexes.iter().flatten().flat_map(|index| index.of(name));
+        shares.map(|share| share.run.epoch).max().unwrap_or_default()
     }
 }
 

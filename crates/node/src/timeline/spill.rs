@@ -101,17 +101,15 @@ impl Spill {
         key_table: Option<Vec<IdempotencyBlock>>,
     ) -> Option<Self> {
         let Writer { backend, tasks, gc, .. } = writer;
-        let (pages, idempotency_records) = (
-            record.spill().or_else(|| record.life.as_ref().map(|_| Vec::new()))?,
-            std::mem::take(&mut record.idempotency_records),
-        );
+        let (pages, idempotency_records) =
+            (record.spill().unwrap_or_default(), std::mem::take(&mut record.idempotency_records));
         let gc_intent = gc.begin(&record.name).await;
         let unnamed = Unnamed { gc_intent: Some(gc_intent.clone()), tasks: tasks.clone() };
         if record.history().inline_bytes() > MOST_PARTS_BEHIND * backend.config.part_bytes as usize
         {
             Self::write_history(writer, why, &gc_intent, record).await;
         }
-        let (id, secret) = (LayerId::drawn(record.epoch, 0), backend.secret_for_layer(record));
+        let (id, secret) = (LayerId::drawn(record.epoch, 0), tasks.secret());
         let mut layer =
             NewLayer::with_key_table(id, secret, pages, idempotency_records.clone(), key_table)
                 .in_parts_of(backend.config.part_bytes);

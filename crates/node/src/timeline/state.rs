@@ -14,16 +14,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use roost_breaks::broken;
 use roost_engine::Cut;
+use roost_format::index::Rescheduling;
 use roost_format::{
-    Age, Changes, Commit, CommitCipher, DatabaseName, DatabaseRecord, Epoch, IdempotencyBlock,
-    LayerId, Life, LogRecord, MAX_INLINE_BYTES, PAGE_BYTES, RequestKey, Timestamp, TxId,
+    Age, Changes, Commit, CommitCipher, DatabaseName, DatabaseRecord, Entry, Epoch, Folded, Format,
+    GrantId, IdempotencyBlock, LayerId, Lease, Life, LogRecord, LostKeys, MAX_ENTRY_BYTES,
+    MAX_INLINE_BYTES, PAGE_BYTES, RequestKey, Timers, Timestamp, TxId, Waiting, catalogue,
 };
+use roost_protocol::leases::{LeaseTable, Leasing, Refusal};
 use roost_protocol::ownership::is_ruled_out;
 use roost_protocol::retention::first_end;
 use roost_protocol::scheduler::Account;
-use tokio_util::sync::CancellationToken;
+use roost_protocol::timers::{self, Now, Schedule};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::backend::Backend;
 use super::history::{Archived, Unsaved};
@@ -32,15 +35,19 @@ use super::pins::Pins;
 use super::wanted_pins::WantedPins;
 use super::writer::Writer;
 use crate::cluster::admin::Pin;
-use crate::replies::{Found, KeptReplies};
+use crate::cluster::keepers::Receipt;
+use crate::cluster::vouching::vouch;
+use crate::replies::{Found, KeptReplies, UnusedOffs};
 use crate::request::Extent;
-use crate::storage::Storage;
+use crate::storage::clock::StoreClock;
 use crate::storage::image::Image;
 use crate::storage::layer::Layer;
 use crate::storage::warm::Opened;
 use crate::wal::Gate;
 use crate::world::{Instant, Version};
 
+/// Half of the room for a commit's entries.
+const STEP_KEYS_IN_A_COMMIT: usize = MAX_ENTRY_BYTES / 2 / size_of::<RequestKey>();
 /// With its place in the engine's map.
 const CHANGED_PAGE_BYTES: usize = PAGE_BYTES + 128;
 
@@ -54,10 +61,14 @@ pub(crate) struct Timeline {
     /// The expired replies in its layers when a sleep was last put off to merge them away.
     pub(super) hoard_at_last_merge: AtomicU64,
     pub wanted_pins: WantedPins,
+    /// Has the log keep this epoch's note, once it has one.
+    pub(super) note: Mutex<Option<DropGuard>>,
     /// From format 4 on.
-    cipher: Option<CommitCipher>,
+    cipher: CommitCipher,
     state: Mutex<State>,
-    woke: Instant,
+    clock: Arc<StoreClock>,
+    /// By [`StoreClock::aging`].
+    woke: Duration,
     age_at_wake: Age,
 }
 
@@ -73,6 +84,18 @@ struct State {
     stored_reply_bytes: u64,
     /// What [`Life::unused_offs`] would be after the last commit.
     unused_offs: Option<Bytes>,
+    /// What the entries fold into after the last commit, but for the leases and timers, which are apart.
+    folded: Folded,
+    leases: LeaseTable,
+    /// The engine reads it too. No other lock is taken inside this one.
+    schedule: Arc<Mutex<Schedule>>,
+    handout_bytes: usize,
+    /// For the next commit's [`Entry::Steps`].
+    step_keys: Vec<RequestKey>,
+    /// Format 4 cannot store the outcome of a check, so there each wake makes one.
+    has_unchecked_indexes: bool,
+    /// The name stands for no database until a commit gives it a page.
+    is_void: bool,
 }
 
 /// The database's record as this term last wrote it.
@@ -85,6 +108,8 @@ pub(super) struct Base {
     /// The number of the first block of idempotency records in each of the image's layers, and in the record.
     pub first_blocks: Vec<u32>,
     pub first_inline_block: u32,
+    /// The first block that came after those in the record.
+    pub end_block: u32,
 }
 
 /// How far the record in the bucket is behind the database.
@@ -101,6 +126,8 @@ pub(crate) struct Backlog {
     pub unarchived_bytes: usize,
     /// The claim has borrowed commits, so the image has more than the record in the bucket.
     pub has_borrowed: bool,
+    /// Nor does the record in the bucket name this term yet.
+    pub is_inherited: bool,
 }
 
 /// The memory that a timeline's commits take.
@@ -136,14 +163,22 @@ pub(super) struct AtCut {
     pub footprint: Footprint,
     pub unsaved: Unsaved,
     unused_offs: Option<Bytes>,
+    folded: Folded,
+    has_unchecked_indexes: bool,
 }
 
 impl AtCut {
     /// The base's, with what the commits since have changed in it.
-    pub fn life(&self) -> Option<Life> {
-        let mut life = self.base.image.record.life.clone()?;
+    pub fn life(&self) -> Life {
+        let mut life = self.base.image.record.life.clone();
         life.unused_offs = self.unused_offs.clone();
-        Some(life)
+        if let Some(additions) = &mut life.additions {
+            additions.folded.clone_from(&self.folded);
+            if !self.has_unchecked_indexes {
+                additions.functions_version = roost_format::FUNCTIONS_VERSION;
+            }
+        }
+        life
     }
 }
 
@@ -163,13 +198,43 @@ impl NextBase {
 }
 
 impl State {
+    fn judge_lease(
+        &self,
+        leasing: &Leasing,
+        grant: GrantId,
+        now: Instant,
+    ) -> Result<Option<Lease>, Refusal> {
+        let holds = |fence| timers::holds(&self.schedule.lock().timers, &self.leases, fence);
+        match leasing {
+            Leasing::Under(fence) if holds(fence) => Ok(None),
+            _ => self.leases.judge(leasing, grant, now.since_origin()),
+        }
+    }
+
+    /// Folds a commit's entry, apart from its effect on the leases.
+    fn fold(&mut self, backend: &Backend, name: &DatabaseName, entry: &Entry) {
+        let Schedule { timers, due_ms } = &mut *self.schedule.lock();
+        match entry {
+            Entry::Lease(lease) => timers.handle_lease(lease),
+            Entry::Timers(change) => timers.apply(change),
+            other => self.folded.apply(other.clone()),
+        }
+        *due_ms = self.folded.due_ms;
+        if self.handout_bytes > 0 || !timers.handouts.is_empty() {
+            self.handout_bytes = timers::memory_bytes(timers);
+            backend.failing_timers.note(name, timers);
+        }
+    }
+
     fn footprint(&self) -> Footprint {
         Footprint {
             uncheckpointed_bytes: self.backlog.uncheckpointed_bytes as usize,
             page_bytes: self.backlog.page_bytes,
             logged_bytes: self.backlog.logged_bytes as usize,
             history_bytes: self.unsaved.memory_bytes(),
-            reply_bytes: self.replies.memory_bytes(),
+            reply_bytes: self.replies.memory_bytes()
+                + self.leases.memory_bytes()
+                + self.handout_bytes,
             keys: self.replies.key_count(),
             stored_reply_bytes: self.stored_reply_bytes,
         }
@@ -179,7 +244,7 @@ impl State {
 impl Timeline {
     /// `layers` are the record's, each with its idempotency records, unless it is among the `unread`.
     pub(super) fn new(
-        storage: &Arc<Storage>,
+        backend: &Backend,
         account: Account,
         mut record: DatabaseRecord,
         version: Version,
@@ -187,7 +252,16 @@ impl Timeline {
         unread: Vec<LayerId>,
         has_borrowed: bool,
     ) -> Self {
-        let now = storage.tasks.now();
+        let storage = &backend.storage;
+        let (now, leases) = (storage.tasks.now(), backend.leases_at_wake(&record, record.wakes));
+        // A peer that hands a database over may have noticed the upgrade first.
+        backend.store.catalogue.note_format(record.format());
+        backend.clock.check_stamp(record.life.history.written_at);
+        // The catalogue must not lead the stored record, so an heir's entry waits for its first checkpoint.
+        let vouched = match record.is_inherited() {
+            true => Receipt::default(),
+            false => vouch(&backend.cluster, &record.name, catalogue::Entry::of(&record)),
+        };
         let uncheckpointed_bytes = record.inline_bytes().saturating_sub(MAX_INLINE_BYTES) as u64;
         let (layers, layer_blocks): (Vec<_>, Vec<_>) = layers.into_iter().unzip();
         let mut replies = KeptReplies::new(unread);
@@ -195,18 +269,34 @@ impl Timeline {
             Vec::from_iter(layer_blocks.into_iter().rev().map(|it| replies.load(it)));
         first_blocks.reverse();
         let first_inline_block = replies.load(std::mem::take(&mut record.idempotency_records));
+        let (end_block, is_inherited) = (replies.close_block(), record.is_inherited());
 
         let DatabaseRecord { epoch, txid, age, .. } = record;
         let stored_reply_bytes = stored_reply_bytes(&replies, &record, age);
-        let cipher = (record.life_key().filter(|_| !broken!(CommitsAreNotEncrypted)))
-            .map(|key| CommitCipher::new(key, epoch, storage.tasks.random()));
-        let unused_offs = record.life.as_ref().and_then(|life| life.unused_offs.clone());
+        let key = record.life_key().expect("its claim gave it one");
+        let cipher = CommitCipher::new(key, epoch, storage.tasks.random());
+        let unused_offs = record.life.unused_offs.clone();
+        // Format 4 keeps nothing of timers, so no commit need look for them.
+        let timers = Timers { waiting: Waiting::Nothing, ..Timers::default() };
+        let blank = Folded { timers, ..Folded::default() };
+        let mut folded = record.additions().map_or(blank, |it| it.folded.clone());
+        let timers = std::mem::take(&mut folded.timers);
+        backend.failing_timers.note(&record.name, &timers);
+        let handout_bytes = timers::memory_bytes(&timers);
+        let schedule = Arc::new(Mutex::new(Schedule { timers, due_ms: folded.due_ms }));
+        let folded = Folded { leases: Vec::new(), ..folded };
+        let has_unchecked_indexes = record.page_count > 0 && record.has_unchecked_indexes();
         let unarchived_bytes = inline_run_bytes(&record);
+        let (gate, is_void) = (Gate::new(txid, vouched), !record.exists_with(record.page_count));
+        if is_void {
+            gate.exist_from(TxId(u64::MAX));
+        }
         let image = Image::new(storage, record, layers, Vec::new());
         Self {
             account,
             epoch,
-            gate: Arc::new(Gate::new(txid)),
+            gate: Arc::new(gate),
+            note: Mutex::default(),
             marked: CancellationToken::new(),
             hoard_at_last_merge: AtomicU64::new(0),
             wanted_pins: WantedPins::default(),
@@ -218,6 +308,7 @@ impl Timeline {
                     version,
                     first_blocks,
                     first_inline_block,
+                    end_block,
                 },
                 dropped: Vec::new(),
                 replies,
@@ -230,11 +321,20 @@ impl Timeline {
                     logged_bytes: 0,
                     unarchived_bytes,
                     has_borrowed,
+                    is_inherited,
                 },
                 stored_reply_bytes,
                 unused_offs,
+                folded,
+                leases,
+                schedule,
+                handout_bytes,
+                step_keys: Vec::new(),
+                has_unchecked_indexes,
+                is_void,
             }),
-            woke: now,
+            clock: backend.clock.clone(),
+            woke: backend.clock.aging(now),
             age_at_wake: age,
         }
     }
@@ -254,31 +354,94 @@ impl Timeline {
         (base.revision, base.version) = (revision, version);
     }
 
+    /// The record that is in the bucket, but for expired idempotency records. `None` if only the bucket has that.
+    pub fn stored_record(&self) -> Option<(DatabaseRecord, Version)> {
+        let State { base, backlog, replies, .. } = &*self.state.lock();
+        let record = &base.image.record;
+        (!backlog.has_borrowed && base.revision == record.revision).then(|| {
+            let idempotency_records = replies.blocks(base.first_inline_block..base.end_block);
+            (DatabaseRecord { idempotency_records, ..record.clone() }, base.version.clone())
+        })
+    }
+
     pub(super) fn base(&self) -> Base {
         self.state.lock().base.clone()
     }
 
     pub fn age(&self, now: Instant) -> Age {
-        Age(self.age_at_wake.0.saturating_add(now - self.woke))
+        Age(self.age_at_wake.0.saturating_add(self.clock.aging(now).saturating_sub(self.woke)))
     }
 
     pub fn age_at_wake(&self) -> Age {
         self.age_at_wake
     }
 
-    pub fn has_life(&self) -> bool {
-        self.state.lock().base.image.record.life.is_some()
+    /// The format of this epoch, which may be earlier than the fleet's until the epoch ends.
+    pub fn format(&self) -> Format {
+        self.state.lock().base.image.record.format()
     }
 
-    /// The list of the callers that have left foreign keys off, if the database's life keeps that.
-    pub fn unused_offs(&self) -> Option<Bytes> {
-        self.state.lock().unused_offs.clone()
+    /// The list of the callers that have left foreign keys off, if the database's record keeps that.
+    pub fn unused_offs(&self) -> Option<UnusedOffs> {
+        let State { folded, unused_offs, .. } = &*self.state.lock();
+        (folded.unused_offs.clone().map(UnusedOffs))
+            .or_else(|| unused_offs.as_deref().map(UnusedOffs::from_format_4))
+    }
+
+    pub fn lost_keys(&self) -> Option<LostKeys> {
+        self.state.lock().folded.lost_keys
+    }
+
+    pub fn has_unchecked_indexes(&self) -> bool {
+        self.state.lock().has_unchecked_indexes
+    }
+
+    /// Any rebuild must have been committed, since the next cut stores this.
+    pub fn note_indexes_checked(&self) {
+        self.state.lock().has_unchecked_indexes = false;
+    }
+
+    /// Has the next commit say that this key's request was a step. True if that commit should be made now.
+    pub fn note_step(&self, key: RequestKey) -> bool {
+        let State { step_keys, base, .. } = &mut *self.state.lock();
+        step_keys.extend((base.image.record.format() >= Format::V5).then_some(key));
+        step_keys.len() >= STEP_KEYS_IN_A_COMMIT / 2
+    }
+
+    pub fn was_a_step(&self, key: RequestKey) -> bool {
+        let is_noted = self.state.lock().step_keys.contains(&key);
+        is_noted || self.look_up(key.of_step()).is_some()
+    }
+
+    pub fn leases(&self) -> LeaseTable {
+        self.state.lock().leases.clone()
+    }
+
+    pub fn schedule(&self) -> Arc<Mutex<Schedule>> {
+        self.state.lock().schedule.clone()
+    }
+
+    pub fn has_seen_lapses(&self, now: Instant) -> bool {
+        self.state.lock().leases.seen_lapses(now.since_origin()).next().is_some()
+    }
+
+    /// See [`LeaseTable::judge`]. The lock keeps a cut from storing a lease as lapsed while this renews it.
+    pub fn judge_lease(
+        &self,
+        leasing: &Leasing,
+        grant: GrantId,
+        now: Instant,
+    ) -> Result<Option<Lease>, Refusal> {
+        self.state.lock().judge_lease(leasing, grant, now)
     }
 
     pub fn backlog(&self) -> Backlog {
         let State { backlog, unsaved, .. } = &*self.state.lock();
-        let may_be_archived = self.cipher.is_some() && unsaved.may_be_archived();
-        if may_be_archived { *backlog } else { Backlog { unarchived_bytes: 0, ..*backlog } }
+        if unsaved.may_be_archived() {
+            *backlog
+        } else {
+            Backlog { unarchived_bytes: 0, ..*backlog }
+        }
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -295,10 +458,18 @@ impl Timeline {
     }
 
     /// Has the engine `cut` its commits, with no commit between that and what is returned beside it.
-    pub(super) fn cut(&self, cut: impl FnOnce() -> Cut) -> (Cut, AtCut) {
+    pub(super) fn cut(
+        &self,
+        backend: &Backend,
+        falls_asleep: bool,
+        cut: impl FnOnce() -> Cut,
+    ) -> (Cut, AtCut) {
         let mut state = self.state.lock();
+        let asleep = falls_asleep.then(|| (state.base.image.record.wakes, backend.clock.at_most()));
+        let leases = state.leases.checkpoint(backend.tasks.now().since_origin(), asleep);
         let (cut, end_block) = (cut(), state.replies.close_block());
         let (base, unused_offs) = (state.base.clone(), state.unused_offs.clone());
+        let timers = state.schedule.lock().timers.clone();
         (
             cut,
             AtCut {
@@ -307,6 +478,8 @@ impl Timeline {
                 footprint: state.footprint(),
                 unsaved: state.unsaved.clone(),
                 unused_offs,
+                folded: Folded { leases, timers, ..state.folded.clone() },
+                has_unchecked_indexes: state.has_unchecked_indexes,
             },
         )
     }
@@ -333,6 +506,7 @@ impl Timeline {
             logged_bytes,
             unarchived_bytes: inline_run_bytes(&state.base.image.record) + logged_bytes as usize,
             has_borrowed: false,
+            is_inherited: false,
         };
     }
 
@@ -388,14 +562,14 @@ impl Timeline {
     /// The history that ended up to this time may expire. It stands still for a transfer, which may be reading that.
     pub(super) fn horizon(&self, backend: &Backend) -> Timestamp {
         let held_for = self.pins().held_for(backend.tasks.now());
-        backend.cluster.horizon(backend.clock.passed() - held_for)
+        backend.horizon(held_for)
     }
 
     /// Whether history has waited too long for a checkpoint that would expire it.
     pub fn is_expiry_overdue(&self, backend: &Backend) -> bool {
         let (record, retain) = (&self.image().record, backend.cluster.retain());
         let held_for = self.pins().held_after_a_checkpoint(Pin::to(record), backend.tasks.now());
-        let horizon = backend.cluster.horizon(backend.clock.passed() - held_for);
+        let horizon = backend.horizon(held_for);
         first_end(record.history()).is_some_and(|ended| ended + retain.step() <= horizon)
             && !record.history_expires_by_itself()
     }
@@ -475,26 +649,91 @@ impl Append<'_> {
         self.state.footprint()
     }
 
+    pub fn leases(&self) -> &LeaseTable {
+        &self.state.leases
+    }
+
+    pub fn judge_lease(
+        &self,
+        leasing: &Leasing,
+        grant: GrantId,
+        now: Instant,
+    ) -> Result<Option<Lease>, Refusal> {
+        self.state.judge_lease(leasing, grant, now)
+    }
+
+    /// For a commit that has these `entries`, and makes these the `leases` if it changes them.
+    pub fn due_entry(
+        &self,
+        entries: &[Entry],
+        leases: Option<&LeaseTable>,
+        now: Now,
+    ) -> Option<Entry> {
+        let Schedule { mut timers, due_ms: stored } = self.state.schedule.lock().clone();
+        let mut is_changed = false;
+        for entry in entries {
+            if let Entry::Timers(change) = entry {
+                timers.apply(change);
+                is_changed = true;
+            }
+        }
+        let due_ms = timers::due_ms(&timers, leases.unwrap_or(self.leases()), now);
+        // The same time again lets the index offer the database to the next worker.
+        let is_due_still = is_changed && due_ms.is_some_and(|it| it <= now.ms);
+        let is_news =
+            if is_changed { due_ms != stored } else { timers::is_news(stored, due_ms, now) };
+        (is_news || is_due_still).then_some(Entry::Due(due_ms))
+    }
+
+    /// For the commit that has just been pushed with their entry.
+    pub fn set_leases(&mut self, leases: LeaseTable) {
+        self.state.leases = leases;
+    }
+
     /// Hands a commit to the log. The timeline's gate opens for `txid` once that is durable.
     pub fn push(&mut self, writer: &Writer, txid: TxId, commit: &Commit) {
         let Self { timeline: Timeline { account, epoch, gate, cipher, .. }, state } = self;
-        let Commit { age, idempotency_record, changes } = commit;
+        let Commit { age, idempotency_record, changes, entries } = commit;
+        let from_ms = state.folded.due_ms;
+        entries.iter().for_each(|entry| state.fold(&writer.backend, &account.database, entry));
+        if entries.iter().any(|entry| matches!(entry, Entry::Due(_))) {
+            gate.reschedule(Rescheduling { txid, from_ms, to_ms: state.folded.due_ms });
+        }
+        if state.is_void && !Changes::from_bytes(changes.clone()).is_empty() {
+            state.is_void = false;
+            gate.exist_from(txid);
+        }
         state.backlog.uncheckpointed_bytes +=
             (changes.len() + idempotency_record.reply.len()) as u64;
         state.backlog.page_bytes +=
             Changes::from_bytes(changes.clone()).whole_pages() * CHANGED_PAGE_BYTES;
         state.replies.insert(idempotency_record.clone().of_commit(txid), *age);
-        if state.base.image.record.life.is_some()
-            && let list @ Some(_) = Life::unused_offs_in(idempotency_record)
-        {
+        if let list @ Some(_) = Life::unused_offs_in(idempotency_record) {
             state.unused_offs = list;
         }
-        let life = state.base.image.record.life.as_ref();
-        let stamp = life.map(|life| state.unsaved.next_stamp(&writer.backend, &life.history));
-        let packed = commit.pack(stamp);
+        let stamp = state.unsaved.next_stamp(&writer.backend, state.base.image.record.history());
+        let times = writer.backend.clock.both_times(stamp.at);
+        let keeps_disputes = state.base.image.record.format() >= Format::V5;
+        let mut more = Vec::new();
+        if keeps_disputes && state.folded.disputes.are_changed_by(times) {
+            state.folded.disputes.note(times);
+            more.push(Entry::Times(times));
+        }
+        if !state.step_keys.is_empty() {
+            let rest = state.step_keys.len().min(STEP_KEYS_IN_A_COMMIT);
+            let rest = state.step_keys.split_off(rest);
+            let steps = Entry::Steps(std::mem::replace(&mut state.step_keys, rest));
+            steps.records().for_each(|step| state.replies.insert(step.of_commit(txid), *age));
+            more.push(steps);
+        }
+        let packed = if more.is_empty() {
+            commit.pack(Some(stamp))
+        } else {
+            Commit { entries: [&entries[..], &more].concat(), ..commit.clone() }.pack(Some(stamp))
+        };
         let record =
-            LogRecord::under(cipher.as_ref(), account.database.clone(), *epoch, txid, &packed);
-        stamp.inspect(|&stamp| state.unsaved.push(stamp, &record));
+            LogRecord::under(Some(cipher), account.database.clone(), *epoch, txid, &packed);
+        state.unsaved.push(stamp, &record);
         // A span begins with its base's pages.
         let begins_span =
             state.backlog.logged_bytes == 0 && state.base.image.record.history().open.is_none();

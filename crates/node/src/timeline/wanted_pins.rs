@@ -41,7 +41,7 @@ impl WantedPins {
 
     /// For a checkpoint's record, once its layers are final.
     pub(super) fn apply_to(&self, record: &mut DatabaseRecord) {
-        let Some(life) = &mut record.life else { return };
+        let life = &mut record.life;
         for change in self.0.lock().iter().filter_map(Weak::upgrade) {
             match &*change {
                 PinChange::Add(fork) => life.forks.pin(fork, &record.layers),

@@ -7,6 +7,8 @@ use roost_protocol::ownership::LostSwap;
 
 use super::backend::Backend;
 use super::gc::{GarbageCollector, GcIntent};
+use super::inheritance::Inheritance;
+use super::sheets::Sheets;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::Tasks;
@@ -22,6 +24,8 @@ pub(crate) struct Writer {
     pub backend: Arc<Backend>,
     pub wal: Arc<Wal>,
     pub gc: GarbageCollector,
+    pub inheritance: Inheritance,
+    pub sheets: Arc<Sheets>,
 }
 
 /// The bucket contradicts what this term knows, and the term resigns.
@@ -30,10 +34,12 @@ pub(crate) struct Contradicted;
 impl Writer {
     pub fn new(backend: Arc<Backend>, wal: Arc<Wal>) -> Arc<Self> {
         let gc = GarbageCollector::new(backend.clone(), wal.clone());
-        Arc::new(Self { term: wal.id, tasks: wal.tasks.clone(), backend, wal, gc })
+        let (tasks, inheritance) = (wal.tasks.clone(), Inheritance::default());
+        let sheets = Sheets::new(backend.clone(), tasks.clone());
+        Arc::new(Self { term: wal.id, tasks, backend, wal, gc, inheritance, sheets })
     }
 
-    /// Returns once a log write that is sent from now on has landed. The term was then unsealed
+    /// Returns once a witness that is sent from now on has succeeded. The term was then unsealed
     /// during all that came before, so no successor can have changed its databases.
     pub async fn confirm_unsealed(&self) {
         self.wal.log.until_leased(self.wal.log.need_read_lease(true)).await;
@@ -61,6 +67,7 @@ impl Writer {
         record: &DatabaseRecord,
         from: Version,
     ) -> Result<Option<Version>, Contradicted> {
+        self.wal.withdraw(&record.name).await;
         let found = match self.swap_over_damage(why, record, from).await {
             Written::Won(version) => {
                 self.backend.written.note(record);

@@ -7,12 +7,10 @@
 //! on the same version, and only one of the two can win. If the holder replaces anything else, no
 //! sealer was racing it for that. So it counts the segment only once it has found its term still open.
 //!
-//! **Why a seal is a fence even if it is removed.** A cell that was announced as full and is found empty falls
-//! under that rule. But in the ring's first round an empty cell is what the holder expects. So it also looks
-//! at its term whenever its log has been silent for a whole lease. Every seal is younger than the last
-//! segment that counted, so without such a silence no seal is old enough to have expired.
+//! **Why a seal is a fence even if it is removed.** Every cell holds a [placeholder](crate::cluster::placeholders)
+//! before the log may use it. So a segment that goes into an empty cell falls under that rule too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -24,7 +22,7 @@ use roost_protocol::log::fillable;
 
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
-use crate::world::{Condition, Object, Version};
+use crate::world::{Condition, Instant, Object, Version};
 
 pub(super) struct Cells {
     term: TermId,
@@ -32,14 +30,25 @@ pub(super) struct Cells {
     /// What each cell was last known to hold, and the first slot that may take its place.
     known: Mutex<Vec<(Slot, Condition)>>,
     announced: Mutex<Announced>,
+    /// For each cell, the last slot that was sent there, and when that was first done.
+    sent: Mutex<Vec<(Slot, Instant)>>,
 }
 
-#[derive(Default)]
 struct Announced {
     /// A slot whose cell had no object has no entry.
     versions: BTreeMap<Slot, Version>,
     /// The first slot that has not been announced.
     end: Slot,
+    /// The slots of the first round whose cells have no placeholder yet. None can be announced.
+    unfilled: BTreeSet<Slot>,
+}
+
+impl Announced {
+    /// Where the announcements end once they are made for `watermark`.
+    fn end_for(&self, ring: Ring, watermark: Slot) -> Slot {
+        let end = fillable(ring).end(watermark);
+        self.unfilled.first().map_or(end, |&unfilled| unfilled.min(end))
+    }
 }
 
 pub(super) enum Fate {
@@ -50,38 +59,58 @@ pub(super) enum Fate {
 }
 
 impl Cells {
-    pub fn new(term: TermId, ring: Ring) -> Self {
-        let known = vec![(Slot(0), Condition::Absent); ring.cells() as usize];
-        Self { term, ring, known: Mutex::new(known), announced: Mutex::default() }
+    pub fn new(record: &TermRecord, placeholders: &[Version]) -> Self {
+        let holds = |(slot, version): (u64, &Version)| {
+            (Slot(slot).next(), Condition::Matches(version.clone()))
+        };
+        let versions = record.needless.iter().map(|(slot, it)| (*slot, Version(it.clone())));
+        let (ring, first) = (record.ring, record.watermark);
+        let unfilled = (first.0 + placeholders.len() as u64..ring.end(first).0).map(Slot).collect();
+        let mut announced = Announced { versions: versions.collect(), end: first, unfilled };
+        announced.end = announced.end_for(ring, first);
+        let mut known = Vec::from_iter((0..).zip(placeholders).map(holds));
+        known.resize(ring.cells() as usize, (Slot(0), Condition::Absent));
+        let (known, announced) = (Mutex::new(known), Mutex::new(announced));
+        let sent = Mutex::new(vec![(Slot(0), Instant::default()); ring.cells() as usize]);
+        Self { term: record.member.term, ring, known, announced, sent }
+    }
+
+    pub fn first_unfilled(&self) -> Option<Slot> {
+        self.announced.lock().unfilled.first().copied()
+    }
+
+    /// The cell of this slot of the first round has its placeholder.
+    pub fn handle_filled(&self, slot: Slot, version: Version) {
+        let cell = self.ring.cell(slot);
+        self.learn(cell, Slot(cell.0.into()).next(), Condition::Matches(version));
+        self.announced.lock().unfilled.remove(&slot);
     }
 
     /// One attempt, and another if the cell held something unexpected.
     ///
     /// It replaces only a segment of an earlier round, so it can undo neither a seal
-    /// nor a later segment, however late it lands. `was_silent` tells whether the newest segment that counts
-    /// was sent over a lease ago.
-    pub async fn write(
-        &self,
-        store: &Store,
-        segment: Segment,
-        was_silent: impl Fn() -> bool,
-    ) -> Fate {
+    /// nor a later segment, however late it lands.
+    pub async fn write(&self, store: &Store, segment: Segment, now: Instant) -> Fate {
         let (slot, cell) = (segment.slot, self.ring.cell(segment.slot));
         let (key, bytes) = (keys::cell(self.term, cell), segment.encode(self.term));
         let announced = self.announced.lock().versions.get(&slot).cloned();
-        let announced = announced.map_or(Condition::Absent, Condition::Matches);
+        let announced = announced.map(Condition::Matches);
+        let began = {
+            let sent = &mut self.sent.lock()[usize::from(cell.0)];
+            *sent = if sent.0 < slot { (slot, now) } else { *sent };
+            sent.1
+        };
         loop {
             let (free_from, when) = self.known.lock()[usize::from(cell.0)].clone();
             if free_from > slot {
                 return Fate::Failed;
             }
-            let is_as_announced = when == announced;
-            let now_holds = match store.write_segment(&key, bytes.clone(), when).await {
+            let is_as_announced = announced.as_ref() == Some(&when);
+            let now_holds = match store.write_segment(&key, bytes.clone(), when, began).await {
                 None => return Fate::Failed,
                 Some(Written::Won(version)) => {
                     self.learn(cell, slot.next(), Condition::Matches(version));
-                    let counts = is_as_announced && !was_silent()
-                        || self.open_watermark(store).await.is_some();
+                    let counts = is_as_announced || self.open_watermark(store).await.is_some();
                     return if counts { Fate::Landed } else { Fate::Sealed };
                 }
                 Some(Written::Lost(None)) => Condition::Absent,
@@ -108,11 +137,22 @@ impl Cells {
         }
     }
 
+    /// Whether a segment that was sent to this unused slot now would land, and count. A sealer that cannot
+    /// read a cell replaces only the announced version, so no other will do.
+    pub async fn peek(&self, store: &Store, slot: Slot) -> bool {
+        let key = keys::cell(self.term, self.ring.cell(slot));
+        let Some(announced) = self.announced.lock().versions.get(&slot).cloned() else {
+            return false;
+        };
+        let has_it = store.peek(&key, &announced).await;
+        has_it.is_some_and(|has_it| has_it || broken!(AnyAnswerToAPeekWillDo))
+    }
+
     /// Whether the slot's cell may hold a segment of the round before, whose version has not yet been
     /// announced for the round after. A busy log is soon past that, and so makes no more writes.
     pub fn may_clear(&self, slot: Slot) -> bool {
         let round = self.ring.cells();
-        slot.0 >= round && slot.0 + round >= self.announced.lock().end.0
+        slot.0 >= self.ring.first_slot().0 + round && slot.0 + round >= self.announced.lock().end.0
     }
 
     /// Splits the ring's slots from `watermark` on into those that have landed, and the others, each
@@ -130,17 +170,10 @@ impl Cells {
         (landed, free)
     }
 
-    /// The cells of the slots below `watermark` that are not known to have an object.
-    pub fn unwritten(&self, watermark: Slot) -> Vec<Cell> {
-        let known = self.known.lock();
-        let cells = (0..watermark.0.min(self.ring.cells())).map(|slot| self.ring.cell(Slot(slot)));
-        cells.filter(|cell| known[usize::from(cell.0)].1 == Condition::Absent).collect()
-    }
-
-    /// The slots that `watermark` lets the holder use and no earlier one did, past the first round.
+    /// The slots that `watermark` lets the holder use and no earlier one did.
     fn unannounced(&self, watermark: Slot) -> impl Iterator<Item = Slot> + use<> {
-        let first = self.announced.lock().end.0.max(self.ring.cells());
-        (first..fillable(self.ring).end(watermark).0).map(Slot)
+        let announced = self.announced.lock();
+        (announced.end.0..announced.end_for(self.ring, watermark).0).map(Slot)
     }
 
     /// Finds out whether writes that were left in doubt have landed, before their cells are announced.
@@ -161,18 +194,22 @@ impl Cells {
         join_all(Vec::from_iter(earlier.filter(is_in_doubt).map(&settle))).await;
     }
 
-    /// What the record that publishes `watermark` must say of the slots that it lets the holder use.
-    pub fn announce(&self, watermark: Slot) -> Vec<(Slot, String)> {
-        let slots = self.unannounced(watermark);
+    /// Has the term's next record say what the holder knows of the slots that its watermark lets it use.
+    pub fn announce(&self, record: &mut TermRecord) {
         let (known, mut announced) = (self.known.lock(), self.announced.lock());
-        announced.versions.retain(|&slot, _| slot >= watermark);
-        for slot in slots {
-            if let (_, Condition::Matches(version)) = &known[usize::from(self.ring.cell(slot).0)] {
+        let holds = |slot| &known[usize::from(self.ring.cell(slot).0)].1;
+        let end = announced.end_for(self.ring, record.watermark);
+        announced.versions.retain(|&slot, _| slot >= record.watermark);
+        for slot in (std::mem::replace(&mut announced.end, end).0..end.0).map(Slot) {
+            if let Condition::Matches(version) = holds(slot) {
                 announced.versions.insert(slot, version.clone());
             }
         }
-        announced.end = fillable(self.ring).end(watermark);
-        announced.versions.iter().map(|(&slot, version)| (slot, version.0.clone())).collect()
+        record.needless =
+            announced.versions.iter().map(|(&slot, version)| (slot, version.0.clone())).collect();
+        // Those that are not filled yet, and those that were found removed and have not been written since.
+        let empty = (0..self.ring.cells()).map(Slot).filter(|&it| *holds(it) == Condition::Absent);
+        record.unwritten = empty.map(|slot| self.ring.cell(slot)).collect();
     }
 
     /// The watermark, if the term is still open. Then nothing that was found before now was a seal, and
@@ -204,5 +241,5 @@ pub(crate) fn is_free(term: TermId, slot: Slot, found: Option<&Object>) -> bool 
 /// conditional on absence, so a false "no such key" cannot make a loss.
 pub(crate) fn seal_for(record: &TermRecord, slot: Slot, when: &Condition) -> Bytes {
     let was_removed = *when == Condition::Absent && record.has_written_cell_of(slot);
-    if was_removed { bundle::seal_of_removed(slot) } else { bundle::seal() }
+    if was_removed { bundle::seal_of_removed(slot) } else { bundle::seal_of_free(slot) }
 }

@@ -120,14 +120,13 @@ async fn name(wal: &Arc<Wal>, mut rolls: UnboundedReceiver<Roll>, to: UnboundedS
         // While the tail still holds the roll's gates, and before the shelf drops any.
         let published = wal.lease.published().0.watermark;
         wal.epochs.lock().expire(published, wal.cluster.config.ring.end(watermark));
-        let needless = wal.log.announce_cells(&wal.cluster.store, watermark).await;
-        let unwritten = wal.log.unwritten_cells(watermark);
+        wal.log.settle_doubts(&wal.cluster.store, watermark).await;
         dropped.extend(shelf.take_in(wal, packs));
         let revision = wal.lease.amend(|record| {
             // After the needless commits were dropped, so that it covers every checkpoint that made them so.
             wal.serials.lock().publish_in(record);
             (record.packs, record.watermark) = (shelf.references(), watermark);
-            (record.unwritten, record.needless) = (unwritten, needless);
+            wal.log.cells.announce(record);
         });
         _ = to.unbounded_send(Named { revision, watermark, dropped: take(&mut dropped) });
         // Rolls wait in the tail meanwhile, whose limit holds back new commits.

@@ -31,7 +31,7 @@ use crate::world::{CallError, Instant};
 const ASK_NEXT_AFTER: Duration = Duration::from_millis(25);
 /// Questions go round so many peers. Any other would need a new connection, whose answer would be late in its turn.
 const PEERS_IN_LINE: usize = 6;
-/// A read that no peer has confirmed in this time asks for a log segment, whose landing settles it too.
+/// A read that no peer has confirmed in this time calls for a witness, which settles it too.
 /// That covers a pause during which every peer that this node knew was restarted.
 const ASK_BUCKET_AFTER: Duration = Duration::from_millis(75);
 /// After this long the lease alone decides, if the peers have only been silent.
@@ -79,19 +79,19 @@ impl Wal {
         };
         wanted.notify_waiters();
         let answer = || until(answered, || (questions.lock().answered >= number).then_some(()));
-        let new_segment = || self.log.until_leased(self.log.need_read_lease(true));
+        let witness = || self.log.until_leased(self.log.need_read_lease(true));
         if self.tasks.within(ASK_BUCKET_AFTER, answer()).await.is_none() {
-            let either = unless(new_segment(), answer());
+            let either = unless(witness(), answer());
             if self.tasks.within(LONGEST_WAIT - ASK_BUCKET_AFTER, either).await.is_none() {
                 if questions.lock().refused >= number {
-                    return new_segment().await;
+                    return witness().await;
                 }
                 self.cluster.metrics.unconfirmed_reads.inc();
             }
         }
         // The peer may only be behind the news, so the bucket decides.
         if questions.lock().doubted >= number {
-            new_segment().await;
+            witness().await;
         }
     }
 

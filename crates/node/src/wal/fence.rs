@@ -20,7 +20,6 @@ use roost_format::{Cell, Damage, Slot, TermId, TermRecord, keys};
 
 use super::{is_free, seal_for};
 use crate::cluster::Cluster;
-use crate::cluster::upgrade::is_upgraded;
 use crate::runtime::purpose::Purpose;
 use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Object, Version};
@@ -29,13 +28,8 @@ const CELLS_AT_ONCE: usize = 64;
 /// A fence that cannot read an earlier one's seal sets that aside in its turn.
 const MOST_FENCES: usize = 100;
 
-/// Why a log has not been fenced.
-pub(crate) enum Unfenced {
-    /// A fence's seals are of a later version than the fleet's.
-    BeforeUpgrade,
-    /// The object of this key cannot be read, and the store does not copy it.
-    Uncopied(String),
-}
+/// A log has not been fenced, since the object of this key cannot be read and the store does not copy it.
+pub(crate) struct Uncopied(pub String);
 
 /// The holder can land no segment after this, and so get no new read lease. It takes up to two
 /// writes for each cell, which is too many to go ahead of other databases' as a seal's do.
@@ -43,10 +37,7 @@ pub(crate) async fn fence_without_record(
     cluster: &Cluster,
     why: Purpose<'_>,
     term: TermId,
-) -> Result<(), Unfenced> {
-    if !is_upgraded(cluster, why).await {
-        return Err(Unfenced::BeforeUpgrade);
-    }
+) -> Result<(), Uncopied> {
     let ring = cluster.config.ring;
     let cells = (0..ring.cells()).map(|slot| seal_cell(cluster, why, term, ring.cell(Slot(slot))));
     stream::iter(Vec::from_iter(cells)).buffer_unordered(CELLS_AT_ONCE).try_collect().await
@@ -57,7 +48,7 @@ async fn seal_cell(
     why: Purpose<'_>,
     term: TermId,
     cell: Cell,
-) -> Result<(), Unfenced> {
+) -> Result<(), Uncopied> {
     let (store, key) = (&cluster.store, keys::cell(term, cell));
     let mut uncopied = None;
     loop {
@@ -72,7 +63,7 @@ async fn seal_cell(
                     if uncopied.replace(found.version.clone()) != Some(found.version) {
                         continue;
                     }
-                    return Err(Unfenced::Uncopied(key));
+                    return Err(Uncopied(key));
                 }
                 let version = found.version.0.clone();
                 (Displaced::Object { number, version }, Condition::Matches(found.version))

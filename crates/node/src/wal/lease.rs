@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::{Stored, TermRecord, keys};
+use roost_format::{Format, Stored, TermRecord, keys};
 use roost_protocol::log::RING;
 use tokio::sync::{Notify, Semaphore};
 
@@ -16,7 +16,7 @@ use crate::storage::store::Written;
 use crate::world::{Condition, Instant, Version};
 
 /// Some stores refuse to write one key more often. Those take tens of milliseconds over a write, so their
-/// logs never use a quarter of the ring in this time. A log that does must have its watermark sooner.
+/// logs never use two sevenths of the ring in this time. A log that does must have its watermark sooner.
 const MIN_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Lease {
@@ -94,13 +94,17 @@ pub(super) fn period(lease: Duration) -> Duration {
 
 pub(super) async fn keep(wal: Arc<Wal>) {
     let (lease, cluster, key) = (&wal.lease, &wal.cluster, keys::term(wal.id));
-    let gap = || MIN_GAP.min(wal.log.gap() * RING.cells() as u32 / 4);
+    let gap = || MIN_GAP.min(wal.log.gap() * RING.cells() as u32 * 2 / 7);
     loop {
         wal.tasks.sleep(gap()).await;
         unless(lease.changed.notified(), wal.tasks.sleep(period(cluster.config.lease))).await;
         let Ok(_renewing) = lease.renewing.acquire().await else { return };
+        let is_format_5 = cluster.format() >= Format::V5;
         let record = {
             let next = &mut lease.state.lock().next;
+            if is_format_5 {
+                next.incumbency.renewed_ms = wal.tasks.wall_clock().as_millis() as u64;
+            }
             std::mem::replace(next, next.revised())
         };
         let when = Condition::Matches(lease.state.lock().published.1.clone());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roost_format::bundle::Label;
+use roost_format::bundle::{Label, is_empty_segment};
 use roost_format::{Slot, TermRecord};
 use roost_protocol::log::WINDOW;
 use roost_protocol::suspicion::Sighting;
@@ -82,7 +82,9 @@ impl Look {
         {
             let newest = match head.as_ref().map(|head| Label::of(&head.bytes)) {
                 Some(Ok(Label::Segment(its_term, held)))
-                    if its_term == term && ring.cell(held) == ring.cell(slot) =>
+                    if its_term == term
+                        && ring.cell(held) == ring.cell(slot)
+                        && !head.as_ref().is_some_and(|it| is_empty_segment(&it.bytes)) =>
                 {
                     Some(held)
                 }

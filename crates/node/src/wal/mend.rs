@@ -104,5 +104,6 @@ async fn content_of(
     let note = |version: &Version| was_free |= mending.was_free(slot, &version.0);
     let content =
         behind_fence_noting(&cluster.store, Purpose::InTurn, sealed, slot, found, note).await;
-    (was_free || content.bytes != bundle::seal()).then_some(content.bytes)
+    let looks_free = [bundle::seal(), bundle::seal_of_free(slot)].contains(&content.bytes);
+    (was_free || !looks_free).then_some(content.bytes)
 }

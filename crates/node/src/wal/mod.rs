@@ -13,13 +13,15 @@ pub(crate) mod look;
 pub(crate) mod mend;
 mod overflow;
 mod pack;
+mod peeker;
 pub(crate) mod pieces;
 pub(crate) mod recovery;
 pub(crate) mod replay_memory;
 mod shelf;
 mod shipper;
-mod survey;
 pub(crate) mod taker;
+mod will;
+mod young;
 
 use std::sync::Arc;
 
@@ -33,8 +35,8 @@ use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::cells::{is_free, seal_for};
 use self::confirmation::Confirmations;
-use self::epochs::LoggedEpochs;
-pub(crate) use self::fence::{Unfenced, behind_fence, fence_without_record};
+pub(crate) use self::epochs::LoggedEpochs;
+pub(crate) use self::fence::{Uncopied, behind_fence, fence_without_record};
 use self::garbage::Series;
 pub(crate) use self::gate::{Gate, PASSED_OVER_FOR};
 use self::lease::Lease;
@@ -43,7 +45,7 @@ use self::overflow::Overflows;
 pub(crate) use self::pack::pack_for_another;
 use self::shipper::Shipper;
 pub(crate) use self::shipper::{Look, Remembered};
-pub(crate) use self::survey::Survey;
+use self::will::Bequests;
 use crate::cluster::Cluster;
 use crate::cluster::membership::Reserved;
 use crate::runtime::tasks::Tasks;
@@ -65,15 +67,17 @@ pub(crate) struct Wal {
     packs: Mutex<Series>,
     overflows: Overflows,
     confirmations: Confirmations,
+    bequests: Bequests,
 }
 
 impl Wal {
-    pub fn new(cluster: &Arc<Cluster>, Reserved { record, version }: &Reserved) -> Arc<Self> {
+    pub fn new(cluster: &Arc<Cluster>, reserved: &Reserved) -> Arc<Self> {
+        let Reserved { record, version, placeholders } = reserved;
         let (id, tasks) = (record.member.term, cluster.tasks.subgroup());
         Arc::new(Self {
             id,
             lease: Lease::new(record, version.clone()),
-            log: Shipper::new(record, tasks.clone(), &cluster.config),
+            log: Shipper::new(record, placeholders, tasks.clone(), &cluster.config),
             serials: Mutex::default(),
             epochs: Mutex::default(),
             contradicted: CancellationToken::new(),
@@ -81,6 +85,7 @@ impl Wal {
             packs: Mutex::default(),
             overflows: Overflows::new(id),
             confirmations: Confirmations::default(),
+            bequests: Bequests::default(),
             tasks,
         })
     }
@@ -89,6 +94,8 @@ impl Wal {
     pub fn start(self: &Arc<Self>) {
         self.tasks.spawn(Runtime::Log, lease::keep(self.clone()));
         self.tasks.spawn(Runtime::Log, shipper::ship(self.clone()));
+        self.tasks.spawn(Runtime::Log, peeker::keep_peeking(self.clone()));
+        self.tasks.spawn(Runtime::Log, young::fill_ring(self.clone()));
         if let Some(target) = self.cluster.config.commit_target {
             self.tasks.spawn(Runtime::Background, shipper::watch_target(self.clone(), target));
         }

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roost_format::{PackId, keys};
+use roost_memory::{Charge, Ledger, Use};
 use roost_protocol::scheduler::Account;
-use roost_protocol::scheduler::memory::{Charge, Ledger, Use};
 use roost_protocol::shares::Share;
 use rustc_hash::FxHashMap;
 
-use crate::config::Config;
+use crate::cluster::Cluster;
 use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
 use crate::storage::Storage;
@@ -38,6 +38,7 @@ const PART_OF_MEMORY: usize = 4;
 pub(crate) struct Pieces {
     storage: Arc<Storage>,
     memory: Arc<Ledger>,
+    cluster: Arc<Cluster>,
     held: Mutex<Held>,
     block_bytes: u64,
 }
@@ -55,10 +56,10 @@ struct Block {
 }
 
 impl Pieces {
-    pub fn new(storage: Arc<Storage>, memory: Arc<Ledger>, config: &Config) -> Self {
+    pub fn new(storage: Arc<Storage>, memory: Arc<Ledger>, cluster: Arc<Cluster>) -> Self {
         let (least, most) = BLOCK_BYTES;
-        let block_bytes = (config.block_cache_bytes() / BLOCKS_CACHED).clamp(least, most);
-        Self { storage, memory, held: Mutex::default(), block_bytes }
+        let block_bytes = (cluster.config.block_cache_bytes() / BLOCKS_CACHED).clamp(least, most);
+        Self { storage, memory, cluster, held: Mutex::default(), block_bytes }
     }
 
     /// Call it now and then.
@@ -74,8 +75,12 @@ impl Pieces {
         &self,
         account: &Account,
         pack: PackId,
-        Share { place, piece, .. }: &Share<'_>,
+        Share { place, piece, whole, .. }: &Share<'_>,
     ) -> Result<Bytes, Damaged> {
+        // A node that has restarted is the home of every piece, and a large fleet's packs have many small ones.
+        let writer = self.cluster.roster.record(pack.term);
+        let is_own = writer.is_some_and(|it| it.member.name == self.cluster.config.name);
+        let piece = if is_own { whole } else { piece };
         let part_of = async |block: u64| {
             let start = piece.start + block * self.block_bytes;
             let bytes =

@@ -33,24 +33,27 @@ use crate::world::Instant;
 const RUNS_KEPT: u64 = 3 << 20;
 /// However small they are.
 const INDEXES_KEPT: usize = 2048;
+const TESTATORS_KEPT: usize = 256;
 /// Enough for the largest tail.
 const EXPECTED_OF_A_TERM: usize = 16;
 /// An older one was drafted for a false alarm, and every claim would look for it in vain.
 const EXPECTED_FOR: Duration = Duration::from_secs(10);
 
-pub(crate) struct RecoveryLogs {
+pub struct RecoveryLogs {
     /// Of the packs that have been read lately. Each is fetched once however many want it.
     indexes: cache::Memory<PackId, Arc<Shares>, ByRuns>,
     /// The last packs that sealers have told of, and when.
     expected: cache::Memory<TermId, Vec<(PackRef, Instant)>, UnitWeighter>,
     foretold: Notify,
+    /// The sealed terms whose wills have lately been followed, so that no database needs a read of their records.
+    testators: cache::Memory<TermId, Arc<TermRecord>, UnitWeighter>,
     pub mending: Attempts,
     pub line: ReplayLine,
 }
 
 /// How a database's commits are read, and at whose cost.
 #[derive(Clone, Copy)]
-pub(crate) struct Reading<'a> {
+pub struct Reading<'a> {
     pub store: &'a Store,
     pub why: Purpose<'a>,
     /// With these, neighbours share reads.
@@ -78,7 +81,7 @@ impl Weighter<PackId, Arc<Shares>> for ByRuns {
     }
 }
 
-pub(crate) enum Unreadable {
+pub enum Unreadable {
     /// The term's record has changed since it was read, and so may the database's have.
     Stale,
     Damaged(Damaged),
@@ -90,6 +93,7 @@ impl Default for RecoveryLogs {
             indexes: cache::new(INDEXES_KEPT, RUNS_KEPT, ByRuns),
             expected: cache::new(INDEXES_KEPT, INDEXES_KEPT as u64, UnitWeighter),
             foretold: Notify::new(),
+            testators: cache::new(TESTATORS_KEPT, TESTATORS_KEPT as u64, UnitWeighter),
             mending: Attempts::default(),
             line: ReplayLine::default(),
         }
@@ -197,7 +201,9 @@ impl RecoveryLogs {
         database: &DatabaseRecord,
         records: Vec<LogRecord>,
     ) -> Result<Vec<LogRecord>, Unreadable> {
-        let borrowed = Box::pin(self.borrowed(Reading { pieces: None, ..how }, database));
+        // Few databases borrow from one log, unless they have all been inherited from it.
+        let pieces = how.pieces.filter(|_| database.is_inherited());
+        let borrowed = Box::pin(self.borrowed(Reading { pieces, ..how }, database));
         let own = self.run_after(how, term, database.last_txid(), records);
         match try_join(borrowed, own).await {
             Ok((borrowed, own)) => Ok(borrowed.into_iter().chain(own).collect()),
@@ -233,6 +239,28 @@ impl RecoveryLogs {
         self.run_after(how, term.member.term, database.txid, records).await
     }
 
+    /// Makes `database` the claim of the `heir` that the will of its `sealed` owner names.
+    pub async fn pass_on(
+        &self,
+        Reading { store, why, .. }: Reading<'_>,
+        sealed: &Arc<TermRecord>,
+        heir: TermId,
+        database: &mut DatabaseRecord,
+    ) -> Result<(), Damaged> {
+        let indexes = sealed.packs.iter().map(|pack| self.index(store, why, pack));
+        let mut spans = Vec::new();
+        for index in try_join_all(indexes).await? {
+            let needed = index.of(&database.name).filter(|it| is_needed_by(database, it.run));
+            spans.extend(needed.map(|it| (it.run.first, it.run.last)));
+        }
+        spans.sort_unstable();
+        let extend =
+            |end: TxId, (first, last)| if first <= end.next() { end.max(last) } else { end };
+        database.pass_to(heir, spans.into_iter().fold(database.txid, extend));
+        self.testators.insert(sealed.member.term, sealed.clone());
+        Ok(())
+    }
+
     /// The record says where each run ends, so one that ends sooner is damage.
     async fn borrowed(
         &self,
@@ -241,7 +269,10 @@ impl RecoveryLogs {
     ) -> Result<Vec<LogRecord>, Damaged> {
         let (mut commits, mut txid) = (Vec::new(), database.txid);
         for &Borrowed { term, epoch, last } in &database.borrowed {
-            let lender = read_term(how.store, how.why, term).await?;
+            let lender = match self.testators.get(&term).filter(|_| database.is_inherited()) {
+                Some(testator) => testator,
+                None => Arc::new(read_term(how.store, how.why, term).await?),
+            };
             let before =
                 DatabaseRecord { epoch, txid, ..DatabaseRecord::unused(database.name.clone()) };
             let mut records = self.packed(how, &lender, &before).await?;
@@ -402,8 +433,7 @@ pub(crate) async fn stale_or(
     damaged: Damaged,
 ) -> Unreadable {
     let now = store.read::<DatabaseRecord>(why, &keys::database(&database.name)).await;
-    let is_stale = (now.ok().flatten())
-        .is_some_and(|(now, _)| (now.epoch, now.revision) > (database.epoch, database.revision));
+    let is_stale = now.ok().flatten().is_some_and(|(now, _)| now.has_replaced(database));
     if is_stale { Unreadable::Stale } else { Unreadable::Damaged(damaged) }
 }
 

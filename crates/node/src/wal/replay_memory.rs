@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, select};
 use roost_format::LogRecord;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
-use roost_protocol::scheduler::tuning::memory::{LEFT_BY_REPLAYS, reserved_bytes};
+use roost_memory::tuning::{LEFT_BY_REPLAYS, reserved_bytes};
+use roost_memory::{Charge, Holder, OverShare, Use};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 

@@ -8,10 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::Segment;
-use roost_format::{Cell, LogRecord, Slot, Tenant, TermRecord};
+use roost_format::index::Batch;
+use roost_format::{LogRecord, Slot, Tenant, TermRecord};
 use roost_protocol::health::Wait;
 use roost_protocol::intake::Intake;
 use roost_protocol::log::{Log, Step, fillable};
+use roost_protocol::peeks::{self, Answer, Conditions, Peek, Peeks};
 use roost_protocol::progress::Reading;
 use roost_protocol::read_lease::{Needed, ReadLease};
 use roost_protocol::suspicion::Sighting;
@@ -21,10 +23,11 @@ use super::Wal;
 use super::cells::{Cells, Fate};
 use super::gate::Gate;
 use super::shelf::{Logged, is_needed};
+use crate::cluster::{Cluster, indexing};
 use crate::config::Config;
 use crate::runtime::tasks::{Tasks, unless, until};
 use crate::storage::store::Store;
-use crate::world::{Condition, Instant, Runtime};
+use crate::world::{Condition, Instant, Runtime, Version};
 
 /// How long a watermark may wait for news of the writes that were left in doubt.
 const SETTLING_TIME: Duration = Duration::from_millis(300);
@@ -35,18 +38,23 @@ const TARGET_CHECKED_EVERY: Duration = Duration::from_secs(30);
 
 pub(crate) struct Shipper {
     state: Mutex<State>,
-    cells: Cells,
+    pub(super) cells: Cells,
     read_lease: Mutex<ReadLease>,
+    /// The requests that wait for the same witnesses, so that a witness wakes only those that it serves.
+    cohorts: Mutex<BTreeMap<(Slot, Peek), Arc<Notify>>>,
     work_arrived: Notify,
+    witness_called: Notify,
     landed: Notify,
     tail_changed: Notify,
-    began: Instant,
     tasks: Tasks,
 }
 
 struct State {
     intake: Intake<Arc<Gate>>,
     log: Log<Arc<Gate>>,
+    peeks: Peeks,
+    /// The segment that would witness every request that has called for a witness.
+    witnessed_by: Slot,
     /// Waiting for the next pack, durable or not, so that no record can hold the watermark back. Each
     /// is with the first slot that it could be sent in.
     unpacked: Vec<(Slot, Logged)>,
@@ -78,27 +86,38 @@ impl State {
 }
 
 impl Shipper {
-    pub fn new(record: &TermRecord, tasks: Tasks, config: &Config) -> Self {
-        let log = Log::new(fillable(record.ring), tasks.now())
+    pub fn new(
+        record: &TermRecord,
+        placeholders: &[Version],
+        tasks: Tasks,
+        config: &Config,
+    ) -> Self {
+        let mut log = Log::new(fillable(record.ring), tasks.now())
+            .beginning_at(record.watermark)
             .aiming_at(config.commit_target)
             .leased_for(config.lease);
+        let cells = Cells::new(record, placeholders);
+        log.stop_before(cells.first_unfilled(), tasks.now());
         Self {
             state: Mutex::new(State {
                 intake: Intake::new(config.packs.roll_bytes),
                 log,
+                peeks: Peeks::default(),
+                witnessed_by: Slot(0),
                 unpacked: Vec::new(),
                 unpublished: VecDeque::new(),
-                cut_to: Slot(0),
+                cut_to: record.watermark,
                 idle: false,
                 is_hushed: false,
                 writes_under_way: 0,
             }),
-            cells: Cells::new(record.member.term, record.ring),
+            cells,
             read_lease: Mutex::new(ReadLease::new(config.lease)),
+            cohorts: Mutex::default(),
             work_arrived: Notify::new(),
+            witness_called: Notify::new(),
             landed: Notify::new(),
             tail_changed: Notify::new(),
-            began: tasks.now(),
             tasks,
         }
     }
@@ -121,11 +140,11 @@ impl Shipper {
             let State { intake, log, unpacked, .. } = state;
             for (record, gate) in step(intake).into_iter().chain(intake.release_overtaken()) {
                 unpacked.push((log.next_slot(), (record.clone(), gate.clone())));
-                // An epoch's first commit has already waited for its claim.
-                if log.handle_arrival(self.tasks.now(), record.txid == gate.inherited.next()) {
+                let waited = gate.waited_for(record.txid);
+                log.append(record, gate);
+                if log.handle_arrival(self.tasks.now(), waited) {
                     self.work_arrived.notify_one();
                 }
-                log.append(record, gate);
             }
             if state.wants_pack() {
                 self.tail_changed.notify_waiters();
@@ -143,24 +162,78 @@ impl Shipper {
         until(&self.tail_changed, || self.state.lock().unpublished.is_empty().then_some(())).await;
     }
 
-    /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and asks for
-    /// a segment that is sent after it.
+    /// What a request that arrives now needs of a read lease. A strict one trusts no clock, and calls for
+    /// a witness.
     pub fn need_read_lease(&self, strict: bool) -> Needed {
-        let landed_to = if strict { self.want_segment() } else { Slot(0) };
-        Needed { arrived: self.tasks.now(), landed_to }
-    }
-
-    /// The same as a strict need, but no segment is asked for yet. Most requests commit, and an empty
-    /// segment just ahead of a commit would only make it wait for the log's next beat.
-    pub fn need_witness(&self) -> Needed {
-        Needed { arrived: self.tasks.now(), landed_to: self.state.lock().log.next_slot().next() }
-    }
-
-    /// Asks for the segment that `needed` waits for. One segment serves all the requests that arrived before it.
-    pub fn call_witness(&self, needed: Needed) {
-        if self.landed_to() < needed.landed_to {
-            self.give_work(|state| state.log.want_landed_to(needed.landed_to));
+        if !strict {
+            return Needed { arrived: self.tasks.now(), landed_to: Slot(0), peek: Peek::default() };
         }
+        let needed = self.need_witness();
+        self.call_witness(needed);
+        needed
+    }
+
+    /// The same as a strict need, but no witness is called yet. Most requests commit, and need none.
+    pub fn need_witness(&self) -> Needed {
+        let (arrived, mut state) = (self.tasks.now(), self.state.lock());
+        Needed {
+            arrived,
+            landed_to: state.log.next_slot().next(),
+            peek: state.peeks.handle_arrival(),
+        }
+    }
+
+    /// Asks for the witness that `needed` waits for. One serves all the requests that arrived before it.
+    pub fn call_witness(&self, needed: Needed) {
+        if self.has_witnessed(needed) {
+            return;
+        }
+        let mut state = self.state.lock();
+        let is_news = state.peeks.want(needed.peek) | (state.witnessed_by < needed.landed_to);
+        state.witnessed_by = state.witnessed_by.max(needed.landed_to);
+        if is_news {
+            self.witness_called.notify_one();
+        }
+    }
+
+    pub(super) fn witness_called(&self) -> impl Future<Output = ()> {
+        self.witness_called.notified()
+    }
+
+    /// What to do for the requests that have no witness yet, if there are any, and the slot to peek at.
+    pub(super) fn poll_peeks(
+        &self,
+        budget_gap: Option<Duration>,
+        overdue: Duration,
+    ) -> Option<(peeks::Step, Option<Slot>)> {
+        let mut state = self.state.lock();
+        let State { log, peeks, witnessed_by, is_hushed, .. } = &mut *state;
+        if *is_hushed || log.landed_to() >= *witnessed_by || !peeks.is_any_wanted() {
+            return None;
+        }
+        let (slot, witnessed_by) = (log.last_usable_slot(), *witnessed_by);
+        let (log_gap, log_wait) = (log.gap(), log.usual_wait());
+        let conditions =
+            Conditions { budget_gap: slot.and(budget_gap), log_gap, log_wait, overdue };
+        let step = peeks.poll(self.tasks.now(), conditions);
+        drop(state);
+        if step.wants_segment {
+            self.give_work(|state| state.log.want_landed_to(witnessed_by));
+        }
+        Some((step, slot))
+    }
+
+    pub(super) fn handle_peeked(&self, (peek, slot): (Peek, Slot), sent: Instant, is_free: bool) {
+        let mut state = self.state.lock();
+        let answer = match is_free {
+            true => Answer::Unchanged,
+            false if slot < state.log.next_slot() => Answer::Overtaken,
+            false => Answer::Failed,
+        };
+        state.peeks.handle_answer(peek, answer, sent, self.tasks.now());
+        self.read_lease.lock().note_peeks(&state.peeks);
+        drop(state);
+        if is_free { self.wake_the_witnessed() } else { self.witness_called.notify_one() }
     }
 
     /// Sends no further segment, though those in flight still open gates. Returns what a last pack would hold.
@@ -176,8 +249,15 @@ impl Shipper {
     }
 
     /// See [`Log::want_segment`].
-    pub fn want_segment(&self) -> Slot {
-        self.give_work(|state| state.log.want_segment())
+    pub fn want_segment(&self) {
+        self.give_work(|state| state.log.want_segment());
+    }
+
+    /// Sends a segment, and ends once that or a later one has landed. No peek will do.
+    pub fn next_landing(&self) -> impl Future<Output = ()> {
+        let landed_to = self.state.lock().log.next_slot().next();
+        self.want_segment();
+        until(&self.landed, move || (self.landed_to() >= landed_to).then_some(()))
     }
 
     /// Whether the log has landed lately. A read may need a fresher read lease than this does.
@@ -187,6 +267,11 @@ impl Shipper {
 
     /// Returns once it is certain that no other node served this term's databases before the request arrived.
     pub async fn until_leased(&self, needed: Needed) {
+        if !self.has_witnessed(needed) {
+            let witnesses = (needed.landed_to, needed.peek);
+            let cohort = self.cohorts.lock().entry(witnesses).or_default().clone();
+            until(&cohort, || self.has_witnessed(needed).then_some(())).await;
+        }
         if !self.has(needed) {
             until(&self.landed, || self.has(needed).then_some(())).await;
         }
@@ -211,11 +296,6 @@ impl Shipper {
 
     pub fn read_lease_age(&self) -> Option<Duration> {
         self.read_lease.lock().age(self.tasks.now())
-    }
-
-    /// How long ago the newest segment that has landed was sent, or else the log began.
-    fn silence(&self) -> Duration {
-        self.read_lease_age().unwrap_or_else(|| self.tasks.now() - self.began)
     }
 
     /// The time between segments while the log is busy.
@@ -251,17 +331,18 @@ impl Shipper {
         (roll, watermark)
     }
 
-    pub(super) fn unwritten_cells(&self, watermark: Slot) -> Vec<Cell> {
-        self.cells.unwritten(watermark)
+    pub(super) async fn settle_doubts(&self, store: &Store, watermark: Slot) {
+        self.tasks.within(SETTLING_TIME, self.cells.settle_doubts(store, watermark)).await;
     }
 
-    pub(super) async fn announce_cells(
-        &self,
-        store: &Store,
-        watermark: Slot,
-    ) -> Vec<(Slot, String)> {
-        self.tasks.within(SETTLING_TIME, self.cells.settle_doubts(store, watermark)).await;
-        self.cells.announce(watermark)
+    pub(super) fn next_slot(&self) -> Slot {
+        self.state.lock().log.next_slot()
+    }
+
+    /// See [`Log::stop_before`].
+    pub(super) fn stop_before(&self, unfilled: Option<Slot>) {
+        self.state.lock().log.stop_before(unfilled, self.tasks.now());
+        self.work_arrived.notify_one();
     }
 
     /// For the oldest roll that has been [cut](Self::cut).
@@ -298,6 +379,17 @@ impl Shipper {
         read_lease.covers(needed, self.tasks.now())
     }
 
+    fn has_witnessed(&self, needed: Needed) -> bool {
+        self.read_lease.lock().has_witnessed(needed.landed_to, needed.peek)
+    }
+
+    fn wake_the_witnessed(&self) {
+        let lease = *self.read_lease.lock();
+        let is_served = |&(slot, peek): &_, _: &mut _| lease.has_witnessed(slot, peek);
+        let served = Vec::from_iter(self.cohorts.lock().extract_if(.., is_served));
+        served.iter().for_each(|(_, cohort)| cohort.notify_waiters());
+    }
+
     fn give_work<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
         if std::mem::take(&mut state.idle) {
@@ -306,7 +398,7 @@ impl Shipper {
         work(&mut state)
     }
 
-    fn handle_landed(&self, slot: Slot) {
+    fn handle_landed(&self, cluster: &Arc<Cluster>, slot: Slot) {
         let durable = {
             let mut state = self.state.lock();
             let durable = state.log.handle_landed(slot, self.tasks.now());
@@ -319,8 +411,14 @@ impl Shipper {
             }
             durable
         };
-        durable.iter().for_each(|(record, gate)| gate.open_to(record.txid));
+        let mut news = Batch { changes: Vec::with_capacity(durable.len()), ..Batch::default() };
+        durable.iter().for_each(|(record, gate)| gate.open_to(record, &mut news));
+        self.wake_the_witnessed();
         self.landed.notify_waiters();
+        if !durable.is_empty() {
+            let receipt = indexing::enter(cluster, news);
+            durable.iter().for_each(|(record, gate)| gate.note_indexed(record.txid, &receipt));
+        }
     }
 }
 
@@ -365,11 +463,10 @@ pub(super) async fn watch_target(wal: Arc<Wal>, target: Duration) {
 
 async fn send(wal: Arc<Wal>, segment: Segment) {
     let slot = segment.slot;
-    let was_silent = || wal.log.silence() > wal.cluster.config.lease;
-    let fate = wal.log.cells.write(&wal.cluster.store, segment, was_silent).await;
+    let fate = wal.log.cells.write(&wal.cluster.store, segment, wal.tasks.now()).await;
     wal.log.state.lock().writes_under_way -= 1;
     match fate {
-        Fate::Landed => wal.log.handle_landed(slot),
+        Fate::Landed => wal.log.handle_landed(&wal.cluster, slot),
         Fate::Failed => {
             wal.log.state.lock().log.handle_failed(slot);
             clear_cell(&wal, slot).await;
@@ -386,9 +483,7 @@ async fn clear_cell(wal: &Wal, slot: Slot) {
         wal.tasks.sleep(CLEARING_PAUSE).await;
         let is_needless = slot < wal.log.state.lock().log.watermark();
         if is_needless && wal.log.cells.may_clear(slot) {
-            let empty =
-                Segment { slot, witnessed: Vec::new(), read_lease_ms: 0, records: Vec::new() };
-            wal.log.cells.write(&wal.cluster.store, empty, || false).await;
+            wal.log.cells.write(&wal.cluster.store, Segment::empty(slot), wal.tasks.now()).await;
         }
     }
 }

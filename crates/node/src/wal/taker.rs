@@ -5,25 +5,37 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use futures::future::{RemoteHandle, Shared, join, join_all, select};
+use futures::future::{RemoteHandle, Shared, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use roost_breaks::broken;
 use roost_format::bundle::{self, Label};
-use roost_format::{Damage, LogRecord, Slot, TermRecord};
-use roost_protocol::log::WINDOW;
+use roost_format::{Damage, LogRecord, Slot, TermRecord, Timestamp};
 use roost_protocol::seal::Tail;
 
-use super::{Survey, behind_fence, is_free, seal_for};
+use super::{behind_fence, is_free, seal_for};
 use crate::cluster::Cluster;
 use crate::runtime::purpose::Purpose;
-use crate::storage::store::Written;
+use crate::storage::store::{Store, Written};
 use crate::world::{Condition, Instant, Object, Runtime, Version};
 
 /// It is no loss, though we cannot read it. A newer node will finish the seal.
 pub(crate) fn too_new(tail: &Tail) -> Option<(Slot, Damage)> {
     tail.damage().find(|(_, damage)| matches!(damage, Damage::Newer(_)))
+}
+
+/// The store's date on the segment before `watermark`, if that is still there.
+pub(crate) async fn date_before(
+    store: &Store,
+    why: Purpose<'_>,
+    record: &TermRecord,
+    watermark: Slot,
+) -> Option<Timestamp> {
+    let slot = Slot(watermark.0.checked_sub(1)?);
+    let head = store.get(why, &record.key_of(slot), Some(0..Label::BYTES)).await?;
+    let is_it = Label::of(&head.bytes) == Ok(Label::Segment(record.member.term, slot));
+    head.date.filter(|_| is_it && slot >= record.ring.first_slot()).map(Timestamp::from)
 }
 
 pub(crate) struct Found {
@@ -36,7 +48,7 @@ pub(crate) struct Found {
 impl Found {
     fn add(&mut self, slot: Slot, content: Object, now: Instant) {
         let used_to = self.tail.used_to();
-        self.tail.handle_content(slot, &content.bytes);
+        self.tail.handle_dated_content(slot, &content.bytes, content.date);
         self.versions.insert(slot, content.version);
         if self.tail.used_to() > used_to {
             self.newest_seen = now;
@@ -133,29 +145,6 @@ impl Taker<'_> {
             let Some((slot, content)) = takes.next().await else { return };
             found.add(slot, content, self.cluster.tasks.now());
         }
-    }
-
-    /// The full slots that a hole in a young log could hide.
-    pub async fn survey(&self) -> Vec<Slot> {
-        let Cluster { store, tasks, .. } = self.cluster;
-        let is_free = &|slot| self.free.contains_key(&slot);
-        let survey = Survey { store, why: Purpose::Seal, record: self.sealing, is_free };
-        let (first, second) = join(survey.first_round(tasks), survey.second_round()).await;
-        [first, second].concat()
-    }
-
-    /// Goes on from whatever the [survey](Self::survey) has found beyond the end.
-    pub async fn take_beyond_a_hole(&self, found: &mut Found, full: Vec<Slot>) {
-        let end = Slot(found.tail.used_to().0 + WINDOW);
-        let read = async |slot| match self.read(slot, &self.sealing.key_of(slot)).await {
-            Held::Content(content) => Some((slot, self.behind_fence(slot, content).await)),
-            Held::Nothing(_) => None,
-        };
-        let beyond = join_all(full.into_iter().filter(|&slot| slot >= end).map(&read)).await;
-        for (slot, content) in beyond.into_iter().flatten() {
-            found.add(slot, content, self.cluster.tasks.now());
-        }
-        self.take_all(found, oneshot::channel().0).await;
     }
 
     async fn behind_fence(&self, slot: Slot, content: Object) -> Object {

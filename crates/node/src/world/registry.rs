@@ -1,7 +1,5 @@
 //! What a node tells its network about who is in the fleet.
 
-use bytes::Bytes;
-
 use super::BoxFuture;
 
 pub type PublicKey = [u8; 32];
@@ -18,13 +16,4 @@ pub trait Registry: Send + Sync {
 
     /// A node whose key is in our bucket, at this entry, did not find our key in its own.
     fn note_disowned_by(&self, entry: KeyEntry);
-
-    /// Whether the fleet has nodes of a build that registers no key. Only then may a peer do without one.
-    fn has_earlier_builds(&self) -> bool;
-
-    /// The same, after a short look for such a node, which may be the one that has sent `message`.
-    fn finds_earlier_build(&self, message: Option<Bytes>) -> BoxFuture<'static, bool>;
-
-    /// The answer to a message from a peer that may not do without a key, if it gets any. Nothing is acted on.
-    fn answer_without_proof(&self, message: &Bytes) -> Option<Bytes>;
 }

@@ -106,6 +106,17 @@ fn a_scan_does_not_push_out_a_layer_that_is_read_now_and_then() {
 }
 
 #[test]
+fn a_layer_that_is_read_hundreds_of_times_a_second_pushes_out_one_that_is_read_tens() {
+    let mut space = with_open_layers(1, 2);
+    assert!(read(&mut space, 0, at(0)));
+    for (layer, gap_ms) in [(0, 50), (1, 4)] {
+        (0..10_000 / gap_ms)
+            .for_each(|n| space.count_page(layer, at(0) + Duration::from_millis(gap_ms * n)));
+    }
+    assert!(read(&mut space, 1, at(10)));
+}
+
+#[test]
 fn a_layer_that_the_node_has_made_gets_room_and_keeps_it_if_its_database_is_busy() {
     let mut space = DiskSpace::new(8 * LAYER_BYTES);
     let [first, new] = [0, 1];

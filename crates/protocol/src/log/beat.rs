@@ -2,7 +2,7 @@
 //!
 //! One leaves early when more commits than usual are waiting, or one that is late already, and late when
 //! few are. Clients who commit again as soon as they have an answer come in waves, and so catch a segment
-//! sooner. The time is borrowed, and the next gaps pay it back. journal/uneven-beat.md has the figures.
+//! sooner. A transaction's commit counts as many, since those set the p99. The time is borrowed, and the next gaps pay it back. journal/uneven-beat.md has the figures.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -25,8 +25,27 @@ const PRESSURE_IN_FLIGHT: f64 = 0.25;
 const WATCHED_GAPS: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(70);
 /// And with so many commits in a segment.
 const WATCHED_FROM_COMMITS: f64 = 8.0;
+/// More would gain the p99 little, and show in the median.
+const WEIGHT_OF_A_TRANSACTION: u32 = 8;
 const LOOKS_IN_A_GAP: u32 = 8;
 const AVERAGED_SEGMENTS: f64 = 32.0;
+
+/// What a commit's client has already waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Waited {
+    Nothing,
+    /// In an earlier step of its transaction.
+    Witness,
+    /// Its database's wake.
+    Claim,
+}
+
+impl Waited {
+    /// How many commits it counts as.
+    pub(super) fn weight(self) -> u32 {
+        if self == Self::Witness { WEIGHT_OF_A_TRANSACTION } else { 1 }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Beat {
@@ -67,16 +86,17 @@ pub(super) struct Due {
 
 impl Beat {
     /// True if that makes the next segment due sooner than was last said.
-    pub fn handle_commit(&mut self, now: Instant, is_late: bool) -> bool {
+    pub fn handle_commit(&mut self, now: Instant, waited: Waited) -> bool {
+        let (weight, is_late) = (waited.weight(), waited == Waited::Claim);
         let Fresh { commits, is_any_late: was_any_late, .. } = self.fresh;
         let (waited, is_any_late) = (self.fresh.waited(now), was_any_late || is_late);
-        self.fresh = Fresh { commits: commits + 1, latest: now, waited, is_any_late };
+        self.fresh = Fresh { commits: commits + weight, latest: now, waited, is_any_late };
         is_late && !was_any_late
     }
 
-    /// `gap` is to be the mean, and so many commits are `pending`.
-    pub fn due(&self, gap: Duration, pending: usize, now: Instant) -> Due {
-        let in_flight = pending.saturating_sub(self.fresh.commits as usize) as f64;
+    /// `gap` is to be the mean, and commits of this weight are `pending`.
+    pub fn due(&self, gap: Duration, pending: u32, now: Instant) -> Due {
+        let in_flight = f64::from(pending.saturating_sub(self.fresh.commits));
         let pressure = self.fresh.waited(now).div_duration_f64(gap.max(WATCHED_GAPS.start))
             + in_flight * PRESSURE_IN_FLIGHT;
         let is_watched = WATCHED_GAPS.contains(&gap) && self.usual_commits >= WATCHED_FROM_COMMITS;

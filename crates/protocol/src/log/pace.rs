@@ -15,8 +15,8 @@ const SEGMENTS_IN_A_ROUND_TRIP: u32 = 3;
 /// A log sends sooner than usual once this many commits share a segment's bill. Shorter gaps also make
 /// each segment smaller, and so quicker.
 const COMMITS_WORTH_A_SEGMENT: u32 = 64;
-/// But no sooner than this, at which a quarter of the ring lasts from one renewal of the lease to the next.
-const BUSIEST_GAP: Duration = Duration::from_millis(8);
+/// But no sooner than this, at which the lease still needs renewing only once a second.
+const BUSIEST_GAP: Duration = Duration::from_millis(7);
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
 /// Left of a target for a commit's way to its owner, its SQL and its reply, but never over a quarter.

@@ -13,7 +13,7 @@ pub(crate) fn record(name: &str, txid: u64, bytes: u64) -> LogRecord {
     let noise =
         (0..bytes / 8).flat_map(|n| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()).to_le_bytes());
     let idempotency_record = IdempotencyRecord::new(RequestKey([0; 16]), 0, "".into());
-    let commit = Commit { age: Age::default(), idempotency_record, changes: noise.collect() };
+    let commit = Commit::new(Age::default(), idempotency_record, noise.collect());
     LogRecord::new(name.parse().unwrap(), Epoch(1), TxId(txid), &commit)
 }
 

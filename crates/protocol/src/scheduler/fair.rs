@@ -18,7 +18,7 @@ use std::hash::Hash;
 use roost_format::{DatabaseName, Tenant};
 use rustc_hash::FxHashMap;
 
-use super::{Account, End};
+use super::Account;
 
 /// A database's items leave in the order in which they came.
 pub struct FairQueue<T> {
@@ -67,30 +67,13 @@ impl<T> FairQueue<T> {
         self.tenants.waiting.len()
     }
 
-    pub fn databases_waiting(&self, tenant: &Tenant) -> usize {
-        self.tenants.flows.get(tenant).map_or(0, |flow| flow.content.waiting.len())
-    }
-
     pub fn has_tenant_waiting(&self, tenant: &Tenant) -> bool {
         self.tenants.flows.get(tenant).is_some_and(|flow| flow.place.is_some())
     }
 
-    /// Whose item [`Self::pop`] would give.
-    pub fn first_account(&self) -> Option<Account> {
-        let (_, tenant) = self.tenants.waiting.first_key_value()?;
-        let (_, database) = self.tenants.first()?.waiting.first_key_value()?;
-        Some(Account { tenant: tenant.clone(), database: database.clone() })
-    }
-
     pub fn pop(&mut self) -> Option<(Account, T)> {
-        self.pop_from(End::Front)
-    }
-
-    /// The flows that the virtual time has reached are *eligible*: they have not had their share. The
-    /// back is the one that became so last. So newcomers are served newest first, and shares still hold.
-    pub fn pop_from(&mut self, end: End) -> Option<(Account, T)> {
-        let (tenant, (database, item)) = self.tenants.serve(end, |databases| {
-            let next = databases.serve(end, |items| {
+        let (tenant, (database, item)) = self.tenants.serve(|databases| {
+            let next = databases.serve(|items| {
                 let (cost, item) = items.pop_front().expect("a flow that waits has an item");
                 Served { cost, has_more: !items.is_empty(), item: (cost, item) }
             });
@@ -159,15 +142,8 @@ impl<K: Clone + Eq + Hash, V: Default> Level<K, V> {
         &mut flow.content
     }
 
-    fn serve<T>(&mut self, end: End, take: impl FnOnce(&mut V) -> Served<T>) -> Option<(K, T)> {
-        let last_eligible = match end {
-            End::Front => None,
-            End::Back => self.waiting.range(..=(self.virtual_time, u64::MAX)).next_back(),
-        };
-        let ((tag, _), key) = match last_eligible {
-            Some((&place, _)) => self.waiting.remove_entry(&place)?,
-            None => self.waiting.pop_first()?,
-        };
+    fn serve<T>(&mut self, take: impl FnOnce(&mut V) -> Served<T>) -> Option<(K, T)> {
+        let ((tag, _), key) = self.waiting.pop_first()?;
         let flow = self.flows.get_mut(&key).expect("a flow that waits is not forgotten");
         let Served { cost, has_more, item } = take(&mut flow.content);
         (flow.tag, flow.place) = (tag + cost, None);
@@ -295,17 +271,6 @@ mod tests {
         (0..100).for_each(|_| queue.push(&account("new", 0), 10, 'n'));
         assert_eq!(count(&mut queue, 5, 'n'), 5);
         assert!(count(&mut queue, 100, 'n') <= 2);
-    }
-
-    #[test]
-    fn from_the_back_a_tenant_gains_nothing_by_coming_later_or_with_new_databases() {
-        let mut queue = FairQueue::default();
-        (0..1000).for_each(|_| queue.push(&account("old", 0), 10, 'o'));
-        let served = (0..1000).map(|n| {
-            (0..2).for_each(|m| queue.push(&account("new", 2 * n + m), 10, 'n'));
-            queue.pop_from(End::Back).unwrap().1
-        });
-        assert_eq!(served.filter(|&item| item == 'o').count(), 500);
     }
 
     #[test]

@@ -51,10 +51,14 @@ pub struct Args {
     /// Take only tokens signed by these public keys, from `roost token keygen`
     #[arg(long, env = "ROOST_KEYS", value_name = "FILE")]
     keys: Option<PathBuf>,
+    // The same switch as that of `roost serve`, which says what it gains and why it is off.
+    /// Let SQL use sqlite-vec. Only for SQL that you trust: a hostile query can take a node over
+    #[arg(long, env = "ROOST_SQLITE_VEC", value_parser = clap::builder::BoolishValueParser::new())]
+    sqlite_vec: bool,
     #[command(flatten)]
     sites: Sites,
     // The same switch as that of `roost serve`, which says when to set it. See journal/format-4.md.
-    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "4", hide = true)]
+    #[arg(long, env = "ROOST_TEST_FORMAT", default_value = "5", hide = true)]
     test_format: roost_format::Format,
 }
 
@@ -120,13 +124,13 @@ async fn start_node(args: &Args, index: u16, [bucket, endpoint]: &stored::Place)
         endpoint,
         &format!("--listen=127.0.0.1:{port}"),
         "--peer-listen=127.0.0.1:0",
-        "--sqlite-vec",
         &format!("--name={name}"),
         &format!("--test-format={}", args.test_format as u8),
     ];
     let keys = args.keys.as_ref().map(|file| format!("--keys={}", file.display()));
     let origins = args.sites.allow_origin.iter().map(|site| format!("--allow-origin={site}"));
-    let passed_on: Vec<String> = keys.into_iter().chain(origins).collect();
+    let vectors = args.sqlite_vec.then(|| "--sqlite-vec".to_owned());
+    let passed_on: Vec<String> = keys.into_iter().chain(vectors).chain(origins).collect();
     let flags: Vec<&str> = flags.into_iter().chain(passed_on.iter().map(String::as_str)).collect();
     let mut node = Child::start(&name, &flags, &args.data).await?;
     while !matches!(http::get(node.address, "/ready").await, Ok((200, _))) {

@@ -74,3 +74,72 @@ async fn a_copy_of_a_fleet_cannot_write_its_backup_and_another_address_of_its_st
     let command = ["backup", "--endpoint", &alias, "--to", &to, "--to-endpoint", &to_endpoint];
     assert!(live.roost(&command).await.ok().contains("1 unchanged"));
 }
+
+#[tokio::test]
+async fn generations_are_listed_and_a_database_or_the_fleet_is_restored_from_any() {
+    let mut live = Fleet::start(1).await;
+    let (vault, restored) =
+        ["-vault", "-restored"].map(|it| live.setting("ROOST_BUCKET").unwrap() + it).into();
+    live.db(0, "a").create_notes().await;
+    for (note, keep) in [("first", "--keep 2"), ("second", ""), ("third", "")] {
+        live.db(0, "a").run(&[&format!("INSERT INTO notes VALUES ('{note}')")]).await;
+        live.operate(format!("backup --to {vault} {keep}").trim()).await.ok();
+    }
+    let listed = live.operate(&format!("backup list --bucket {vault} --json")).await.ok();
+    let listed: serde_json::Value = serde_json::from_str(&listed).unwrap();
+    let rows = listed["generations"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(rows.map(|it| (&it["generation"], &it["databases"]))),
+        [(&2.into(), &1.into()), (&3.into(), &1.into())]
+    );
+    live.operate(&format!("export a a.sqlite --bucket {vault} --generation 1"))
+        .await
+        .fails(1, "no generation 1");
+    live.operate("verify --generation 2").await.fails(1, "no generation 2");
+    live.operate(&format!("backup get settings file --bucket {vault}"))
+        .await
+        .fails(2, "cannot stand in");
+    live.operate("backup").await.fails(2, "--to");
+
+    live.operate(&format!("export a a.sqlite --bucket {vault} --generation 2")).await.ok();
+    live.operate("import b a.sqlite").await.ok();
+    assert_eq!(live.db(0, "b").notes().await, ["first", "second"]);
+
+    let restore = format!("backup restore --bucket {vault} --generation 2 --to {restored}");
+    assert!(live.operate(&restore).await.ok().contains("1 database of generation 2"));
+    live.operate(&restore).await.fails(1, "a fleet of its own");
+    live.operate(&format!("backup --to {restored}")).await.fails(1, "is not written to");
+    assert!(live.operate(&format!("backup --to {vault}")).await.ok().contains("generation 4"));
+    live.kill_and_wipe(0).await;
+    live.suffix = "-restored";
+    live.start_node(0).await;
+    assert_eq!(live.db(0, "a").notes().await, ["first", "second"]);
+}
+
+#[tokio::test]
+async fn a_copy_in_another_store_starts_once_it_is_adopted_and_another_address_of_a_store_at_once()
+{
+    let mut live = Fleet::start(1).await;
+    live.db(0, "a").create_notes().await;
+    live.operate("fleet adopt").await.fails(1, "running: n0");
+    live.drain(0).await;
+
+    // Stores date their objects to the second.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let mut copy = Fleet::start(0).await;
+    for (key, bytes) in live.objects().all().await {
+        copy.objects().set(&key, bytes).await;
+    }
+    copy.refused_start(&[]).await.fails(1, "roost fleet adopt");
+    copy.operate("fleet adopt --keep-tokens").await.ok();
+    assert!(!copy.operate("fleet show").await.ok().contains("refused"));
+    copy.start_another().await;
+    assert!(copy.db(0, "a").notes().await.is_empty());
+    copy.db(0, "a").run(&["INSERT INTO notes VALUES ('own')"]).await;
+    assert!(copy.get(0, "/db/a").await.json()["txid"].as_u64() > Some(1 << 36));
+
+    let alias = live.setting("ROOST_ENDPOINT").unwrap().replace("127.0.0.1", "localhost");
+    live.flags = vec![&*format!("--endpoint={alias}").leak()].leak();
+    live.start_node(0).await;
+    assert!(live.db(0, "a").notes().await.is_empty());
+}

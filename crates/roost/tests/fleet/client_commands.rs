@@ -390,7 +390,7 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
     let objects = fleet.objects();
     let mut expected: Vec<_> = (0..1100).map(|number| format!("old-{number}")).collect();
     let store = async |name: &String| {
-        let life = Some(Life::drawn(|| 1));
+        let life = Life::drawn(|| 1);
         let record = DatabaseRecord { life, ..DatabaseRecord::unused(name.parse().unwrap()) };
         objects.set(&keys::database(&record.name), Some(record.encode().into())).await;
     };
@@ -442,7 +442,7 @@ async fn a_listing_goes_through_many_pages_and_leaves_out_what_is_deleted() {
 async fn idle_databases_are_shown_and_deleted_only_when_told() {
     let fleet = Fleet::start(1).await;
     for name in ["trial-1", "trial-2", "other"] {
-        let life = Some(Life::drawn(|| 1));
+        let life = Life::drawn(|| 1);
         let record = DatabaseRecord { life, ..DatabaseRecord::unused(name.parse().unwrap()) };
         fleet.objects().set(&keys::database(&record.name), Some(record.encode().into())).await;
     }

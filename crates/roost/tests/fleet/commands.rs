@@ -104,6 +104,16 @@ async fn dev_keeps_its_data_and_leaves_no_process_behind_however_it_ends() {
 }
 
 #[tokio::test]
+async fn dev_has_sqlite_vec_only_if_it_is_asked_for() {
+    for (flags, found) in [(&[][..], "0"), (&["--sqlite-vec"], "1")] {
+        let data = tempfile::tempdir().unwrap();
+        let (_dev, addresses) = dev(data.path(), flags).await;
+        let query = "SELECT count(*) FROM pragma_function_list WHERE name = 'vec_version'";
+        assert_eq!(Db::new(addresses[0], "a").run(&[query]).await, [found]);
+    }
+}
+
+#[tokio::test]
 async fn dev_opens_a_folder_of_format_1() {
     let data = tempfile::tempdir().unwrap();
     let mut store = roost();

@@ -145,16 +145,39 @@ async fn no_backup_is_written_to_such_a_store_unless_it_is_said_to_be_configured
     assert_eq!(live.roost(&args).await.exit, 0);
 }
 
-/// See journal/bugs/unsafe_store_passes_doctor.md.
 #[tokio::test]
-#[should_panic(expected = "a write is acknowledged on an unsafe store")]
 async fn no_node_serves_on_a_store_whose_large_conditional_writes_are_not_atomic() {
     let mut fleet = Fleet::start(0).await;
+    let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];
     let racy = Settings { racy_above_bytes: Some(100 << 10), ..Settings::default() };
+    // A verdict that has been copied from another store is dated long after its races.
+    fleet.objects().set("probes/verdict", Some(b"passed 1000".into())).await;
     fleet.bucket.set_settings(racy);
+    run(&mut fleet.command(&serve), "").await.fails(1, "does not enforce conditional writes");
+    assert!(!fleet.objects().keys("").await.contains(&roost_format::keys::FLEET.into()));
+
+    // A later start does not get another chance, until the operator gives it one.
+    fleet.bucket.set_settings(Settings::default());
+    run(&mut fleet.command(&serve), "").await.fails(1, "delete probes/verdict");
+    fleet.objects().set("probes/verdict", None).await;
     fleet.add_nodes(1).await;
-    let write = fleet.db(0, "a").call(&["CREATE TABLE t AS SELECT randomblob(200000)"]);
-    assert_ne!(write.executed().await.status, 200, "a write is acknowledged on an unsafe store");
+
+    // Only the first node holds large races.
+    fleet
+        .bucket
+        .set_settings(Settings { racy_above_bytes: Some(100 << 10), ..Settings::default() });
+    fleet.add_nodes(1).await;
+}
+
+#[tokio::test]
+async fn no_backup_is_written_to_a_store_whose_large_conditional_writes_are_not_atomic() {
+    let (live, vault) = (Fleet::start(1).await, Fleet::start(0).await);
+    live.db(0, "notes").create_notes().await;
+    vault
+        .bucket
+        .set_settings(Settings { racy_above_bytes: Some(100 << 10), ..Settings::default() });
+    live.back_up_into(&vault).await.fails(8, "does not enforce conditional writes");
+    assert_eq!(vault.objects().keys("").await, ["probes/verdict"]);
 }
 
 #[tokio::test]
@@ -233,7 +256,7 @@ async fn a_node_does_not_start_on_a_bucket_with_an_expiry_unless_told_to() {
 /// A new prefix that was left out would be open to a lifecycle rule, unnoticed.
 #[test]
 fn doctor_looks_under_every_documented_prefix() {
-    let formats = include_str!("../../../../docs/formats.md");
+    let formats = include_str!("../../../../docs/internals/formats.md");
     let table = formats.lines().skip_while(|line| !line.starts_with("| key |")).skip(2);
     let keys: Vec<_> = table.map_while(|row| row.strip_prefix("| `")).collect();
     assert!(!keys.is_empty());

@@ -1,23 +1,31 @@
 //! The `fleet` object: one that is foreign, damaged or lost hides no database, and nor does a new secret.
 
+use roost_format::backup::Placeholder;
 use roost_format::keys::{self, Layout};
-use roost_format::{DatabaseName, FleetRecord, Stored};
+use roost_format::{DatabaseName, FleetRecord, Format, PolicyRecord, Stored};
 use roost_node::world::{Bucket, Condition, Runtime};
 
 use crate::harness::{Fleet, until};
 
-/// A stopped fleet with one note in `a`. It was created in this layout, and has the latest format.
+/// A fleet of one node with no databases. It was created in this layout, and has the latest format.
+pub async fn start_in(layout: Layout) -> Fleet {
+    let mut fleet = Fleet::start(0).await;
+    if layout == Layout::KindFirst {
+        let record = FleetRecord { secret: [7; 32], format: Format::V3, layout };
+        fleet.objects().set(keys::POLICY, Some(PolicyRecord::default().encode().into())).await;
+        fleet.objects().set(keys::FLEET, Some(record.encode().into())).await;
+        fleet.operate("upgrade").await.ok();
+    }
+    fleet.add_nodes(1).await;
+    fleet
+}
+
+/// The same, stopped, with one note in `a`.
 pub async fn fleet_in(layout: Layout) -> Fleet {
-    let flags: &[&str] = match layout {
-        Layout::KindFirst => &["--test-format=3"],
-        Layout::HashFirst => &["--test-format=4"],
-    };
-    let mut fleet = Fleet::start_with_flags(1, flags).await;
+    let mut fleet = start_in(layout).await;
     fleet.db(0, "a").create_notes().await;
     fleet.db(0, "a").run(&["INSERT INTO notes VALUES ('kept')"]).await;
     fleet.drain(0).await;
-    fleet.roost(&["upgrade", "--test-format=4"]).await.ok();
-    fleet.flags = &["--test-format=4"];
     fleet
 }
 
@@ -56,6 +64,16 @@ async fn a_backup_with_a_damaged_or_lost_record_gives_up_its_databases_and_denie
         live.back_up_into(&vault).await.ok();
         let bucket = vault.setting("ROOST_BUCKET").unwrap();
         let read = async |words| vault.operate(&format!("{words} --bucket {bucket}")).await;
+        // A manifest vouches for the names, whatever has become of the placeholder.
+        for damaged in [Some(b"damaged".to_vec()), None] {
+            vault.objects().set(keys::FLEET, damaged).await;
+            assert_eq!(read("list").await.ok().trim(), "a");
+            read("export b none").await.fails(3, "b");
+        }
+        vault.restore_in_place().await;
+        for key in vault.objects().keys(keys::GENERATIONS).await {
+            vault.objects().set(&key, None).await;
+        }
         for (damaged, export) in
             [(Some(b"damaged".to_vec()), "export a one"), (None, "export a two")]
         {
@@ -87,12 +105,15 @@ async fn the_manuals_way_to_replace_the_secret_keeps_data_quarantine_and_backups
 
         live.drain(0).await;
         if layout == Layout::KindFirst {
-            // As an earlier build leaves a fleet and its backup.
+            // As an earlier build leaves a fleet.
             for key in live.objects().keys(keys::PEERS).await {
                 live.objects().set(&key, None).await;
             }
             live.objects().set(keys::SETTINGS, None).await;
-            vault.objects().set(keys::SETTINGS, None).await;
+            live.operate("fleet replace-secret").await.fails(7, "roost fleet set");
+            live.operate("fleet set --retain 1d --tokens optional --max-token-life none")
+                .await
+                .ok();
         }
         live.operate("fleet replace-secret").await.ok();
         live.start_node(0).await;
@@ -100,13 +121,19 @@ async fn the_manuals_way_to_replace_the_secret_keeps_data_quarantine_and_backups
         let resumed = live.db(0, "a").stream(Some(&baton), &["SELECT 1"]).executed().await;
         assert_eq!(resumed.refusal().1, "BATON_INVALID");
         live.db(0, "a").run(&["INSERT INTO notes VALUES ('new')"]).await;
-        let earlier = vault.objects().get(keys::FLEET).await;
+        let bucket = vault.setting("ROOST_BUCKET").unwrap();
+        let earlier = vault.backed_up(&bucket, keys::FLEET).await;
         live.back_up_into(&vault).await.ok();
-        let sound = vault.objects().get(keys::FLEET).await;
-        assert_ne!(sound, earlier, "the backup's secret followed from the old one");
+        let later = vault.backed_up(&bucket, keys::FLEET).await;
+        assert_ne!(later, earlier, "the backup's secret followed from the old one");
+        let lineage = async || match Placeholder::decode(&vault.objects().get(keys::FLEET).await?) {
+            Ok(Placeholder::Backup { lineage, .. }) => Some(lineage),
+            _ => None,
+        };
+        let sound = lineage().await.unwrap();
         vault.objects().set(keys::FLEET, Some(b"damaged".to_vec())).await;
         live.back_up_into(&vault).await.ok();
-        assert_eq!(vault.objects().get(keys::FLEET).await, sound);
+        assert_eq!(lineage().await, Some(sound));
 
         vault.start_another().await;
         for fleet in [live, vault] {

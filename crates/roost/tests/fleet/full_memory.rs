@@ -9,12 +9,10 @@ use std::time::{Duration, Instant};
 use reqwest::{Body, Client, Method, RequestBuilder};
 use roost_api::{Guard, Server};
 use roost_host::{Handles, Port, ScratchFile, TcpNetwork};
+use roost_memory::tuning::{LEFT_BY_LARGE_REQUESTS, connections_bytes, max_connections};
+use roost_memory::{Charge, Use};
 use roost_node::world::World;
 use roost_node::{Account, Config, Node};
-use roost_protocol::scheduler::memory::{Charge, Use};
-use roost_protocol::scheduler::tuning::memory::{
-    LEFT_BY_LARGE_REQUESTS, connections_bytes, max_connections,
-};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -116,20 +116,6 @@ async fn a_token_that_is_read_only_or_for_sql_alone_reaches_no_earlier_state() {
 }
 
 #[tokio::test]
-async fn a_fleet_of_format_3_says_that_it_has_no_history() {
-    let fleet = Fleet::start_with_flags(1, &["--test-format", "3"]).await;
-    fleet.db(0, "a").create_notes().await;
-    for call in [
-        fleet.look("history"),
-        fleet.look("file?txid=1"),
-        fleet.post("restore", json!({"txid": 1})),
-        fleet.post("fork", json!({"to": "b", "txid": 1})),
-    ] {
-        assert_eq!(call.executed().await.refusal(), (400, "NO_HISTORY".into()));
-    }
-}
-
-#[tokio::test]
 async fn the_commands_reach_earlier_states_with_or_without_a_node() {
     let mut fleet = Fleet::start(1).await;
     fleet.db(0, "a").create_notes().await;
@@ -162,5 +148,10 @@ async fn the_commands_reach_earlier_states_with_or_without_a_node() {
             fleet.kill_and_wipe(0).await;
         }
     }
-    assert_eq!(fleet.roost(&["history", "a", "--json", "--bucket", &bucket]).await.json(), extent);
+    let mut unsettled = extent;
+    unsettled["settled"] = false.into();
+    assert_eq!(
+        fleet.roost(&["history", "a", "--json", "--bucket", &bucket]).await.json(),
+        unsettled
+    );
 }

@@ -3,12 +3,12 @@
 
 use std::time::SystemTime;
 
-use roost_format::{Timestamp, keys};
+use roost_format::{FleetRecord, Stored, Timestamp, keys};
 use roost_layout as layout;
 use roost_node::world::{Bucket, Condition, Runtime};
 use rustix::process::Signal;
 
-use crate::harness::{Fleet, Objects, until};
+use crate::harness::{Fleet, Objects};
 
 const MANUAL: [&str; 3] = [
     include_str!("../../../../docs/backup.md"),
@@ -24,20 +24,16 @@ const BACK_UP: &str = "roost backup --bucket s3://live/fleet --to s3://vault/fle
 
 /// Runs the story on both kinds of fleet. Each has one node, and `agent-7` with a layer and the note `kept`.
 async fn on_both_fleets(story: impl AsyncFn(Fleet)) {
-    let play = async |flags: &'static [&'static str]| {
-        let mut fleet = Fleet::start_with_flags(1, flags).await;
+    let play = async |layout| {
+        let mut fleet = crate::fleet_record::start_in(layout).await;
         fleet.db(0, "agent-7").create_notes().await;
         fleet.run("CREATE TABLE messages AS SELECT randomblob(300000)").await;
         fleet.stop().await;
-        fleet.flags = &["--test-format=4"];
         fleet.start_node(0).await;
-        fleet.operate("upgrade").await.ok();
-        let has_history = async || fleet.get(0, "/db/agent-7/history").await.status == 200;
-        until("the node to learn of the upgrade", has_history).await;
         fleet.run("INSERT INTO notes VALUES ('kept')").await;
         story(fleet).await;
     };
-    tokio::join!(play(&["--test-format=4"]), play(&["--test-format=3"]));
+    tokio::join!(play(keys::Layout::HashFirst), play(keys::Layout::KindFirst));
 }
 
 impl Fleet {
@@ -97,6 +93,12 @@ impl Fleet {
             .unwrap()
     }
 
+    async fn object_of_the_backup(&self, key: &str) -> Option<Vec<u8>> {
+        let fleet = FleetRecord::decode(&self.objects().get(keys::FLEET).await?).unwrap();
+        let vault = self.setting("ROOST_BUCKET")? + VAULT;
+        self.backed_up(&vault, &fleet.layout.stored(key)).await
+    }
+
     async fn restore_one_database(&self) {
         self.follow("roost export agent-7 agent-7.sqlite --bucket s3://vault/fleet").await;
         self.follow("roost import agent-7 agent-7.sqlite").await;
@@ -129,7 +131,8 @@ async fn a_fleet_is_restored_after_a_drill() {
     on_both_fleets(async |mut fleet| {
         fleet.operate("tenant quota agent-7 --databases 5").await.ok();
         fleet.follow(BACK_UP).await;
-        fleet.follow("roost backup --bucket s3://vault/fleet --to s3://vault/drill").await;
+        fleet.follow("roost backup list --bucket s3://vault/fleet").await;
+        fleet.follow("roost backup restore --bucket s3://vault/fleet --to s3://vault/drill").await;
         fleet.follow("roost verify --bucket s3://vault/drill").await;
         for suffix in [DRILL, ""] {
             fleet.kill_and_wipe(0).await;
@@ -165,10 +168,15 @@ async fn another_tools_copy_of_a_stopped_fleet_is_a_sound_fleet() {
             let object = from.get(Runtime::Log, &key, None).await.unwrap().unwrap();
             to.put(Runtime::Log, &key, object.bytes, Condition::Absent).await;
         }
+        let copy = format!("--bucket={}", fleet.beside(DRILL));
+        fleet.refused_start(&[&copy]).await.fails(1, "roost fleet adopt");
+        fleet.follow("roost fleet adopt --bucket s3://vault/drill").await;
         fleet.suffix = DRILL;
         fleet.follow("roost verify").await;
         fleet.start_node(0).await;
         fleet.expect_notes(&["kept"]).await;
+        fleet.run("DELETE FROM notes").await;
+        assert!(fleet.number("agent-7", "txid").await > 1 << 36);
     })
     .await;
 }
@@ -180,7 +188,7 @@ async fn a_lost_layer_is_put_back_from_a_backup_with_its_history() {
         fleet.follow(BACK_UP).await;
         fleet.objects().set(&key, None).await;
         fleet.operate("verify").await.fails(7, "found damage");
-        fleet.objects().set(&key, fleet.objects_beside(VAULT).get(&key).await).await;
+        fleet.objects().set(&key, fleet.object_of_the_backup(&key).await).await;
         fleet.follow("roost verify").await;
     })
     .await;
@@ -242,7 +250,10 @@ async fn a_lost_policy_is_put_back_from_a_backup_or_from_an_empty_fleet() {
         fleet.suffix = "";
         for source in [VAULT, DRILL] {
             fleet.kill_and_wipe(0).await;
-            let policy = fleet.objects_beside(source).get(keys::POLICY).await;
+            let policy = match source {
+                VAULT => fleet.object_of_the_backup(keys::POLICY).await,
+                _ => fleet.objects_beside(source).get(keys::POLICY).await,
+            };
             fleet.objects().set(keys::POLICY, policy).await;
             fleet.start_node(0).await;
             assert_eq!(fleet.db(0, "agent-7").call(&["SELECT 1"]).send().await.status, 403);

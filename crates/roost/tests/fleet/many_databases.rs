@@ -34,7 +34,9 @@ async fn a_job_applies_once_to_each_database_although_it_and_a_node_are_killed()
     fleet.kill_and_wipe(2).await;
 
     let again = ["sql", "--prefix", "a-", ADD];
-    fleet.roost(&again).await.fails(0, "already");
+    let resumed = fleet.roost(&again).await.fails(1, "already");
+    let name = resumed.err.split("with --job ").nth(1).unwrap().split(['.', ' ']).next().unwrap();
+    fleet.roost(&[&again[..], &["--job", name]].concat()).await.fails(0, "Skipped 61 databases");
     fleet.roost(&again).await.fails(1, "Skipped 61 databases");
     assert_eq!(counts(&fleet, &names).await, [1; 60]);
     let anew = fleet.roost(&["sql", "--prefix", "a-", ADD, "--job", "second"]).await;
@@ -57,8 +59,8 @@ async fn a_job_that_has_finished_is_not_taken_for_one_to_resume() {
     // Each night there is a new database, at one end of the listing or the other.
     for new in ["a--", "a-5", "a---"] {
         fleet.db(0, new).create_notes().await;
-        job(&["--dry-run"]).await.fails(1, "has finished");
-        job(&[]).await.fails(1, "has finished");
+        job(&["--dry-run"]).await.fails(1, "has run before");
+        job(&[]).await.fails(1, "has run before");
         assert_eq!(fleet.db(0, new).notes().await.len(), 1);
     }
     let marks = fleet.db(0, "a-0").run(&["SELECT name FROM _roost_jobs"]).await;
@@ -88,9 +90,9 @@ async fn a_job_has_finished_however_it_was_resumed() {
             last.extend(["--job", marks[0].as_str()]);
         }
         job(&last).await.fails(0, "applied to 1 database");
-        job(&[]).await.fails(1, "has finished");
+        job(&[]).await.fails(1, "has run before");
         for name in &names {
-            fleet.roost(&["sql", "-p", name, ADD]).await.fails(1, "has finished");
+            fleet.roost(&["sql", "-p", name, ADD]).await.fails(1, "has run before");
         }
         assert_eq!(counts(&fleet, &names).await, [1; 6]);
     }
@@ -110,7 +112,10 @@ async fn a_script_that_fails_on_one_database_leaves_it_as_it_was_and_can_be_fini
     migrate(&[]).await.fails(1, "FAILED a-1: SQLite error: table tags already exists");
     assert_eq!(counts(&fleet, &names).await, [1, 0, 1]);
     fleet.db(0, "a-1").run(&["DROP TABLE tags"]).await;
-    migrate(&[]).await.fails(0, "applied to 1 database");
+    let [name] = &fleet.db(0, "a-0").run(&["SELECT name FROM _roost_jobs"]).await[..] else {
+        panic!()
+    };
+    migrate(&["--job", name]).await.fails(0, "applied to 1 database");
     assert_eq!(counts(&fleet, &names).await, [1, 1, 1]);
 
     fleet.db(0, "empty").run(&["SELECT 1"]).await;

@@ -6,9 +6,8 @@ use std::time::Duration;
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::join_all;
-use roost_format::{FleetRecord, Member, Stored, TermRecord, keys};
+use roost_format::{FleetRecord, Member, Stored, TermId, TermRecord, keys};
 use roost_host::{Handles, TcpNetwork};
 use roost_node::world::{BoxFuture, CallError, KeyEntry, Network, PublicKey, Registry};
 use roost_node::{Caller, Subject};
@@ -20,7 +19,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -155,44 +154,6 @@ impl Registry for Claiming {
     }
 
     fn note_disowned_by(&self, _: KeyEntry) {}
-
-    fn has_earlier_builds(&self) -> bool {
-        false
-    }
-
-    fn finds_earlier_build(&self, _: Option<Bytes>) -> BoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn answer_without_proof(&self, _: &Bytes) -> Option<Bytes> {
-        None
-    }
-}
-
-/// A node of an earlier release has no key, and does not join until a peer has passed its ping back to it.
-#[tokio::test]
-async fn a_peer_with_no_key_gets_its_own_ping_back_and_nothing_is_relayed_for_it() {
-    const PING: u8 = 8;
-    const RELAY: u8 = 10;
-    let fleet = Fleet::start(1).await;
-    let node = only_member(&fleet).await;
-    let keyless = TcpNetwork::new([127, 0, 0, 1].into(), &Handles::shared());
-    keyless.set_key(&key_from_the_bucket(&fleet, "roost peer").await);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let (joiner, other) = (1, 2);
-    let relay_a_ping_to = |term| {
-        let head = [joiner, other, RELAY, address.len() as u8];
-        let message = [&head, address.as_bytes(), &[4, joiner, term, PING, 0]].concat();
-        keyless.call(&node.address, message.into())
-    };
-
-    let (to_another, to_itself) = tokio::join!(relay_a_ping_to(other), relay_a_ping_to(joiner));
-    assert_eq!(to_another, Err(CallError::Broken));
-    // On a busy machine the connection's time may run out first. A joiner asks again too.
-    let answered = async { while to_itself.is_err() && relay_a_ping_to(joiner).await.is_err() {} };
-    timeout(Duration::from_secs(30), answered).await.unwrap();
-    assert!(listener.accept().now_or_never().is_none());
 }
 
 async fn only_member(fleet: &Fleet) -> Member {
@@ -212,8 +173,15 @@ async fn a_peer_is_answered_only_once_it_has_written_to_the_bucket() {
     let public = own_key.set_registry(Arc::new(Claiming(entry))).unwrap();
     let call = async |network: &TcpNetwork| network.call(&node.address, "hello".into()).await;
 
+    // An open term with no registration, as an earlier release left, opens no other way in.
+    let stored = objects.get(&objects.keys(keys::TERMS).await[0]).await.unwrap();
+    let mut term = TermRecord::decode(&stored).unwrap();
+    term.member.term = TermId(7);
+    objects.set(&keys::term(TermId(7)), Some(term.encode().into())).await;
     keyless.set_key(&shared);
-    assert_eq!(call(&keyless).await, Err(CallError::Broken));
+    let ping_from_term_7 = Bytes::from_static(&[7, 7, 8, 0]);
+    assert_eq!(keyless.call(&node.address, ping_from_term_7).await, Err(CallError::NotSent));
+    assert_eq!(call(&keyless).await, Err(CallError::NotSent));
     own_key.set_key(&shared);
     assert_eq!(call(&own_key).await, Err(CallError::Refused));
 

@@ -52,11 +52,16 @@ async fn a_dump_may_do_what_no_request_could() {
 async fn a_dump_that_fails_anywhere_changes_nothing() {
     let fleet = Fleet::start(1).await;
     fleet.import_bytes("CREATE TABLE notes (body); INSERT INTO notes VALUES ('kept')").await.ok();
-    let cases: [(&[u8], _); 7] = [
+    let cases: [(&[u8], _); 9] = [
         (b"CREATE TABLE t (x);\n\nINSERT INTO u VALUES (1);", "line 3: no such table: u"),
         (b"CREATE TABLE t (x);\nINSERT INTO t VALUES ('n\xe9e');", "line 2 is not valid UTF-8"),
         (DUMP.strip_suffix("COMMIT;\n").unwrap().as_bytes(), "cut short"),
-        (b"BEGIN; CREATE TABLE t (x); ROLLBACK; -- due to errors", "ends with ROLLBACK"),
+        (b"BEGIN; CREATE TABLE t (x); ROLLBACK; -- due to errors", "has `ROLLBACK`"),
+        (
+            b"BEGIN; CREATE TABLE t (x);\nROLLBACK; -- due to errors\nBEGIN; CREATE TABLE u (x); COMMIT;",
+            "line 2: it has `ROLLBACK`",
+        ),
+        (b"BEGIN;\n/****** CORRUPTION ERROR *******/\nCREATE TABLE t (x); COMMIT;", "line 2: it has"),
         (b"-- nothing\n", "creates no table"),
         (b"ATTACH 'other' AS other; CREATE TABLE other.t (x);", "line 1: a dump may not use other"),
         (b"CREATE TABLE t (x); VACUUM INTO 'other';", "line 1: a dump may not use other"),

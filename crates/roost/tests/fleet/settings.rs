@@ -138,7 +138,7 @@ async fn lost_settings_never_pass_for_ones_that_demand_nothing() {
     let mut live = Fleet::start_with_keys_and_flags(1, &issuer, &["--retain=30d"]).await;
     let vault = Fleet::start(0).await;
     live.back_up_into(&vault).await.ok();
-    let copied = vault.objects().get(keys::SETTINGS).await;
+    let copied = vault.objects().all().await;
     live.drain(0).await;
     live.objects().set(keys::SETTINGS, None).await;
 
@@ -153,7 +153,7 @@ async fn lost_settings_never_pass_for_ones_that_demand_nothing() {
     for ran in commands {
         assert!(ran.exit == 7 && format!("{ran:?}").contains("settings"), "{ran:?}");
     }
-    assert_eq!(vault.objects().get(keys::SETTINGS).await, copied);
+    assert!(vault.objects().all().await == copied);
     live.operate("fleet set --retain 30d --tokens required --max-token-life none").await.ok();
     live.start_node(0).await;
     live.back_up_into(&vault).await.ok();
@@ -168,6 +168,7 @@ async fn a_backup_that_loses_its_settings_before_or_after_its_restore_refuses_ea
     let stolen = issuer.token("--admin").await;
     let set = "fleet set --retain 1d --tokens required --max-token-life none";
 
+    vault.restore_in_place().await;
     vault.objects().set(keys::SETTINGS, None).await;
     vault.refused_start(&[]).await.fails(1, "all three settings");
     vault.operate(set).await.ok();

@@ -4,7 +4,7 @@ use std::fs;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use roost_format::{DatabaseRecord, Stored, keys, v1};
+use roost_format::{DatabaseRecord, FleetRecord, Format, Stored, keys, v1};
 use serde_json::Value;
 
 use crate::harness::{Call, Fleet, Issuer, Objects};
@@ -94,6 +94,27 @@ async fn check_rules(fleet: &Fleet, issuer: &Issuer) {
     fleet.operate("fork acme.awake acme.copy").await.ok();
 }
 
+/// Takes the changelog's steps. A node stays out until each is done, and none touches a database.
+async fn migrate(fleet: &Fleet, stored: &StoredBucket, issuer: &Issuer) {
+    let (objects, with_keys) =
+        (fleet.objects(), format!("--keys={}", issuer.keys_file().display()));
+    if FleetRecord::decode(&objects.get(keys::FLEET).await.unwrap()).unwrap().format < Format::V4 {
+        fleet.refused_start(&[&with_keys]).await.fails(1, "run `roost upgrade`");
+        fleet.operate("upgrade").await.ok();
+        for (key, bytes) in stored.objects.iter().filter(|it| it.0.starts_with(keys::DATABASES)) {
+            assert_eq!(objects.get(key).await.as_ref(), Some(bytes), "{key}");
+        }
+    }
+    let has_run = !objects.keys(roost_layout::TERMS).await.is_empty();
+    if has_run && objects.get(keys::SETTINGS).await.is_none() {
+        fleet.refused_start(&["--retain=0"]).await.fails(1, "roost fleet set");
+        fleet.operate("fleet set --retain 100y").await.fails(7, "all three");
+        fleet.operate("fleet set --retain 100y --tokens required --max-token-life none").await.ok();
+        fleet.refused_start(&[]).await.fails(1, "give it --keys");
+        fleet.refused_start(&[&with_keys, "--retain=0"]).await.fails(1, "shorter --retain");
+    }
+}
+
 async fn open(name: &str) {
     let (stored, issuer) = (StoredBucket::read(name), Issuer::new().await);
     let mut fleet = Fleet::start_with_keys(0, &issuer).await;
@@ -115,6 +136,7 @@ async fn open(name: &str) {
         fleet.operate(&format!("export {state} {file} --bucket {bucket}")).await.ok();
     }
 
+    migrate(&fleet, &stored, &issuer).await;
     fleet.add_nodes(2).await;
     for (file, _) in past() {
         fleet.operate(&format!("import {file} {file}")).await.ok();
@@ -162,4 +184,45 @@ async fn a_bucket_of_format_3_opens() {
 #[tokio::test]
 async fn a_bucket_of_format_4_opens() {
     open("format-4-d2c3ce81").await;
+}
+
+#[tokio::test]
+async fn so_does_one_of_the_last_release() {
+    open("format-4-aa27ec44").await;
+}
+
+#[tokio::test]
+async fn the_first_write_since_a_migration_can_be_undone_by_its_time() {
+    let mut fleet = Fleet::start(0).await;
+    StoredBucket::read("format-3-d96828e8").upload(&fleet.objects()).await;
+    fleet.operate("upgrade").await.ok();
+    fleet.operate("fleet set --retain 1d --tokens optional --max-token-life none").await.ok();
+    fleet.add_nodes(1).await;
+    let db = fleet.db(0, "imported");
+    db.run(&["SELECT roost_owner()"]).await;
+    let claimed = fleet.get(0, "/db/imported/history").await.json()["newest"]["at"].take();
+    db.run(&["DELETE FROM notes"]).await;
+    fleet.operate(&format!("restore imported --at {}", claimed.as_str().unwrap())).await.ok();
+    assert_eq!(db.run(&["SELECT body FROM notes"]).await, ["a note"]);
+}
+
+#[tokio::test]
+async fn a_backup_of_each_format_is_served() {
+    let serve = async |format: u8| {
+        let stored = StoredBucket::read(&format!("backup-{format}-aa27ec44"));
+        let issuer = Issuer::new().await;
+        let mut fleet = Fleet::start_with_keys(0, &issuer).await;
+        stored.upload(&fleet.objects()).await;
+        fleet.roost(&["verify"]).await.ok();
+        migrate(&fleet, &stored, &issuer).await;
+        // A restored fleet refuses the harness's token, which is from before the restore.
+        fleet.start_another().await;
+        let admin = issuer.token("--admin").await;
+        stored.check_rows(&fleet, &admin, &[]).await;
+        stored.check_repeats(&fleet, &issuer).await;
+        fleet.roost(&["upgrade"]).await.ok();
+        stored.check_rows(&fleet, &admin, &[]).await;
+        fleet.roost(&["verify"]).await.ok();
+    };
+    futures::future::join_all([2, 3, 4].map(serve)).await;
 }

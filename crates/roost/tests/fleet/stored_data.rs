@@ -203,7 +203,8 @@ async fn verify_refuses_a_copy_whose_records_are_older_than_its_log() {
 
 #[tokio::test]
 async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
-    let mut fleet = Fleet::start(1).await;
+    // In format 4 only the count of wakes shows it.
+    let mut fleet = Fleet::start_with_flags(1, &["--test-format=4"]).await;
     let (objects, record) = (fleet.objects(), keys::database(&"a".parse().unwrap()));
     fleet.import_notes("a", 1).await;
     let older = objects.get(&record).await;
@@ -219,6 +220,31 @@ async fn verify_notices_an_older_record_of_which_no_log_has_a_trace() {
 }
 
 #[tokio::test]
+async fn verify_names_a_record_that_is_older_or_gone_and_a_part_of_the_catalogue() {
+    let mut fleet = Fleet::start_with_flags(1, &["--test-format=5"]).await;
+    let (objects, name) = (fleet.objects(), "a".parse().unwrap());
+    let (record, head) = (keys::database(&name), keys::catalogue_head(keys::Shard::of_name(&name)));
+    fleet.import_notes("a", 1).await;
+    let older = objects.get(&record).await;
+    fleet.import_notes("a", 2).await;
+    fleet.signal(0, Signal::TERM);
+    assert!(fleet.exits_cleanly(0).await);
+    let newest = objects.get(&record).await;
+
+    objects.set(&keys::creation_marker(&name), None).await;
+    for harmed in [older, None] {
+        objects.set(&record, harmed).await;
+        assert_eq!(fleet.damaged_objects().await, [&*record]);
+    }
+    objects.set(&record, newest).await;
+    objects.set(&keys::creation_marker(&name), Some(Default::default())).await;
+    objects.set(&head, None).await;
+    assert_eq!(fleet.damaged_objects().await, [head]);
+    fleet.roost(&["upgrade"]).await.ok();
+    fleet.roost(&["verify"]).await.ok();
+}
+
+#[tokio::test]
 async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
     let mut fleet = Fleet::start_with_flags(1, &["--sqlite-vec"]).await;
     let schema = "CREATE VIRTUAL TABLE texts USING fts5(body); INSERT INTO texts VALUES ('hello'); \
@@ -228,7 +254,7 @@ async fn verify_finds_a_database_that_only_sqlite_can_tell_is_damaged() {
     let mut file = file_of_notes("", 20);
     file[4096..8192].fill(0xff);
     for (key, bytes) in
-        roost_format::seed::objects(Format::V4, &"broken".parse().unwrap(), &file, || 1)
+        roost_layout::seed::objects(Format::RELEASED, &"broken".parse().unwrap(), &file, || 1)
     {
         fleet.objects().set(&key, Some(bytes.into())).await;
     }
@@ -285,9 +311,10 @@ async fn a_node_does_not_start_in_a_fleet_of_another_format() {
     fleet.kill_and_wipe(0).await;
     let objects = fleet.objects();
     let ours = objects.get(keys::FLEET).await.unwrap();
-    for (version, advice) in
-        [(Format::V4 as u8 + 1, "upgrade the node"), (1, "roost upgrade --bucket OLD --to NEW")]
-    {
+    for (version, advice) in [
+        (Format::RELEASED as u8 + 1, "upgrade the node"),
+        (1, "roost upgrade --bucket OLD --to NEW"),
+    ] {
         objects.set(keys::FLEET, Some(of_version(ours.clone(), version))).await;
         let before = (objects.get(keys::FLEET).await, objects.keys(layout::TERMS).await);
         let serve = ["serve", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--data=n0"];

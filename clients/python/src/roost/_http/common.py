@@ -1,5 +1,6 @@
 """What both transports need to know of connections."""
 
+import os
 import ssl
 from typing import Any
 
@@ -12,6 +13,18 @@ CONNECT_S = 2.0
 WRITE_S = 60.0
 # A node closes a connection after 90 idle seconds at the least.
 IDLE_S = 60.0
+_MAX_CONNECTIONS = 4096
+
+
+def connection_limit() -> int:
+    """Leaves half of the process's file descriptors to the application."""
+    descriptors = os.sysconf("SC_OPEN_MAX") if hasattr(os, "sysconf") else -1
+    return min(_MAX_CONNECTIONS, descriptors // 2) if descriptors > 0 else _MAX_CONNECTIONS
+
+
+def call_limit() -> int:
+    """The other connections are for the steps of open transactions, which do not queue."""
+    return max(1, connection_limit() * 7 // 8)
 
 
 def trust(ca: FilePath | None) -> ssl.SSLContext:

@@ -12,14 +12,13 @@ import aiohttp
 from aiohttp.connector import Connection
 
 from .._plan import CHUNK_BYTES, Breakdown, FilePath, NoReply, Reply, Send
-from .common import CONNECT_S, IDLE_S, WRITE_S, spell_ends, trust
+from .common import CONNECT_S, IDLE_S, WRITE_S, connection_limit, spell_ends, trust
+from .queue import CallQueue
 
-# Each call under way has a connection. Further calls wait for one.
-_MAX_CONNECTIONS = 4096
 # A socket takes this much without waiting for the node.
 _SMALL_BODY_BYTES = 64 << 10
 
-_Held = tuple[aiohttp.ClientSession, AsyncGenerator[aiohttp.ClientSession, None]]
+_Held = tuple[aiohttp.ClientSession, AsyncGenerator[aiohttp.ClientSession, None], CallQueue]
 
 
 class EventedHttp:
@@ -29,12 +28,11 @@ class EventedHttp:
         self._sessions: dict[tuple[int, asyncio.AbstractEventLoop], _Held] = {}
         self._proxy_for = functools.cache(_proxy_for)
 
+    async def queue(self) -> CallQueue:
+        return (await self._held())[2]
+
     async def send(self, send: Send) -> Reply | NoReply:
-        place = os.getpid(), asyncio.get_running_loop()
-        if place not in self._sessions:
-            holder = self._hold_session(place)
-            self._sessions[place] = await anext(holder), holder
-        session = self._sessions[place][0]
+        session = (await self._held())[0]
         try:
             if isinstance(send.body, bytes) and len(send.body) <= _SMALL_BODY_BYTES:
                 return await self._exchange(session, send, send.body or None)
@@ -48,11 +46,18 @@ class EventedHttp:
         if held := self._sessions.get((os.getpid(), asyncio.get_running_loop())):
             await held[1].aclose()
 
+    async def _held(self) -> _Held:
+        place = os.getpid(), asyncio.get_running_loop()
+        if place not in self._sessions:
+            holder = self._hold_session(place)
+            self._sessions[place] = await anext(holder), holder, CallQueue()
+        return self._sessions[place]
+
     async def _hold_session(
         self, place: tuple[int, asyncio.AbstractEventLoop]
     ) -> AsyncGenerator[aiohttp.ClientSession, None]:
         """An event loop closes its generators as it ends, and with them a forgotten session."""
-        connector = _Connector(ssl=self._trust, limit=_connection_limit(), keepalive_timeout=IDLE_S)
+        connector = _Connector(ssl=self._trust, limit=connection_limit(), keepalive_timeout=IDLE_S)
         async with aiohttp.ClientSession(
             connector=connector,
             response_class=_Response,
@@ -161,12 +166,6 @@ def _timeout(wait_s: float) -> aiohttp.ClientTimeout:
     return aiohttp.ClientTimeout(
         connect=min(wait_s, WRITE_S), sock_connect=min(wait_s, CONNECT_S), sock_read=wait_s
     )
-
-
-def _connection_limit() -> int:
-    """Leaves half of the process's file descriptors to the application."""
-    descriptors = os.sysconf("SC_OPEN_MAX") if hasattr(os, "sysconf") else -1
-    return min(_MAX_CONNECTIONS, descriptors // 2) if descriptors > 0 else _MAX_CONNECTIONS
 
 
 def _proxy_for(node: str) -> str | None:

@@ -1,9 +1,9 @@
 """A session for the OpenAI Agents SDK."""
 
-from .._versions import require_tested
+from ._sdk import require_known_parts
 
-# Before the imports that an untested release could break with a less helpful error.
-require_tested("openai-agents")
+# Before the imports that another release could break with a less helpful error.
+require_known_parts()
 
 from ._session import RoostSession  # noqa: E402
 

@@ -152,7 +152,7 @@ def watch_compactions(session_type: type[Any]) -> None:
 async def _read_visible(session: Any, read_items: Any) -> list[TResponseInputItem]:
     # An `EncryptedSession` has this reader, whether it is around the compaction or inside it.
     if read_items := read_items or getattr(session, "_read_compaction_items", None):
-        items, _ = await read_items(_ALL_ITEMS)
+        items, *_ = await read_items(_ALL_ITEMS)
         return list(items)
     return list(await session.get_items(limit=_ALL_ITEMS))
 
@@ -170,7 +170,7 @@ async def _examine(compaction: Compaction, sdk: Any, args: Any, read_items: Any)
     """Compares what a requested compaction is about to summarise with what the session holds."""
     if read_items is not None:
         # An `EncryptedSession` around the compaction passes this. The SDK then keeps no window.
-        items, _ = await read_items(None)
+        items, *_ = await read_items(None)
     else:
         items, window = await sdk.underlying_session.get_items(), sdk._compaction_window
         if window is not None and not getattr(window, "use_default_limit", False):

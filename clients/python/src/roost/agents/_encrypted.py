@@ -3,52 +3,46 @@
 It pops until it can read an item, so with the wrong key it would empty a session. The SDK checks
 each item first only if the store is directly beneath it, and has its own class's `pop_item`.
 
-With anything in between, a session finds the pop that it serves by its context or its id, and makes
-the same check before it removes the item. A wrapper can hide both, change the items, or lead to
-another process. So each popped item is also checked on arrival, and put back if it fails.
+So a session pops an encrypted item only if the key of some pop that is under way in its process
+authenticates it. A wrapper that changes the items can hide that they are encrypted, so each popped
+item is also checked on arrival, and put back if it fails.
 """
 
 import functools
 from collections.abc import Callable
-from contextvars import ContextVar
-from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from agents import TResponseInputItem
 from agents.memory import Session, await_session_mutation
 from agents.memory.session import _call_session_method, _get_session_wrapper
 
+from .._errors import Rejected
+
 Check = Callable[[TResponseInputItem], None]
 
-
-@dataclass(eq=False)
-class _Pop:
-    session_id: str
-    authenticate: Check
+_under_way: set[Check] = set()
+"""The check of each encrypted pop, in any thread."""
 
 
-_under_way: set[_Pop] = set()
-"""In any thread."""
-_this_pop: ContextVar[_Pop | None] = ContextVar("this_pop", default=None)
+def is_any_pop_under_way() -> bool:
+    return bool(_under_way)
 
 
-def check_for(session_id: str) -> Check | None:
-    """Raises for an item that this session must not pop. None if no encrypted pop leads here."""
-    pops = _under_way.copy()
-    if not any(it is _this_pop.get() or it.session_id == session_id for it in pops):
-        return None
-
-    def check(item: TResponseInputItem) -> None:
-        # Sessions can share an id, and a queue serves every pop in one context. So any key will do.
-        errors = []
-        for pop in pops:
-            try:
-                return pop.authenticate(item)
-            except Exception as error:
-                errors.append(error)
-        raise errors[0]
-
-    return check
+def require_a_key(item: Any) -> None:
+    """Raises if the item is encrypted, unless a pop that is under way has its key."""
+    if not (isinstance(item, dict) and item.get("__enc__") == 1 and "payload" in item):
+        return
+    failure: Exception = Rejected(
+        "ENCRYPTED_ITEM",
+        "the newest item is encrypted, and no EncryptedSession in this process has checked its "
+        "key; a wrong one would pop every item. If you have checked it, pass unchecked=True",
+    )
+    for authenticate in _under_way.copy():
+        try:
+            return authenticate(cast("TResponseInputItem", item))
+        except Exception as error:
+            failure = error
+    raise failure
 
 
 def watch(may_be_ours: Callable[[Session], bool]) -> None:
@@ -72,13 +66,11 @@ def watch(may_be_ours: Callable[[Session], bool]) -> None:
             if sdk._is_encrypted_envelope(item):
                 self.cipher.extract_timestamp(sdk._token_bytes(item["payload"]))
 
-        token = _this_pop.set(pop := _Pop(self.session_id, authenticate))
-        _under_way.add(pop)
+        _under_way.add(authenticate)
         try:
             return await _pop_readable(self, authenticate, _get_session_wrapper(store, wrapper))
         finally:
-            _under_way.discard(pop)
-            _this_pop.reset(token)
+            _under_way.discard(authenticate)
 
     sdk.EncryptedSession.pop_item = watched  # type: ignore[method-assign]
 

@@ -24,8 +24,9 @@ _SCHEMA = "CREATE TABLE IF NOT EXISTS items (id INTEGER PRIMARY KEY, item TEXT N
 _NEWEST = "SELECT id, item FROM items ORDER BY id DESC LIMIT ?"
 _NEWEST_ID = "SELECT max(id) FROM items"
 _OLDEST = "SELECT id, item FROM items ORDER BY id LIMIT 256"
-# It takes the id that the newest item must have, or NULL for any.
-_POP = f"DELETE FROM items WHERE id = ({_NEWEST_ID}) AND id = ifnull(?, id) RETURNING id, item"
+# It takes the id that the newest item must have, or NULL for any that cannot be encrypted.
+_POP = f"""DELETE FROM items WHERE id = ({_NEWEST_ID})
+  AND ifnull(id = ?, NOT instr(item, '"__enc__":')) RETURNING id, item"""
 _ADD_FIRST = "INSERT INTO items VALUES (? + (SELECT coalesce(max(id), 0) FROM items), ?)"
 _ID_GAP_BITS = 36
 _EXPECT_NEWEST = expect(CHANGED, f"({_NEWEST_ID}) IS ?")
@@ -34,8 +35,6 @@ _UNSEEN = """SELECT 1 FROM items WHERE id > coalesce((SELECT id FROM items WHERE
   AND id NOT IN (SELECT value FROM builtin.json_each(?2))"""
 _EXPECT_ALL_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN})")
 _EXPECT_NEWEST_SEEN = expect(CHANGED, f"NOT EXISTS ({_UNSEEN} AND id = ({_NEWEST_ID}))")
-
-_CLEAR_TRIES = 10
 
 
 class Items:
@@ -91,14 +90,17 @@ class Items:
         self._seen = (self._seen or set()) - replaced
         return summary
 
-    def pop(self, validate: Callable[[Any], None] | None) -> Plan[Any]:
-        """If `validate` raises for the newest item, that stays."""
+    def pop(self, validate: Callable[[Any], None], reads_first: bool) -> Plan[Any]:
+        """If `validate` raises for the newest item, that stays.
+
+        Unless it `reads_first`, an item that is not encrypted is popped unchecked, in one request.
+        """
         if self._was_clear_refused:
             # When a clear fails, the SDK reads the session and pops whatever it finds to be new.
             message = "this object's clear was refused, so it pops nothing until it adds or clears"
             raise Conflict(CHANGED, message)
-        if validate is None:
-            return (yield from self._pop(None))
+        if not reads_first and (popped := (yield from self._pop(None))) is not None:
+            return popped
         while rows := (yield from self._rows(_NEWEST, [1])):
             [(newest, item)] = rows
             validate(json.loads(item))
@@ -117,25 +119,18 @@ class Items:
         return json.loads(item)
 
     def clear(self) -> Plan[None]:
-        """Deletes the database, so that the conversation also leaves the bucket.
-
-        The deletion names the `txid` from before the check for unseen items. So it applies only if
-        nothing has been committed since, however late it arrives.
-        """
-        if self._seen is None:
-            yield from self._database.delete()
-            return
+        """Deletes the items in one transaction, which the database's history can undo."""
         try:
-            for _ in range(_CLEAR_TRIES):
-                found = yield from self._database.describe()
-                yield from or_empty(self._batch(self._if_used(_EXPECT_ALL_SEEN)), [])
-                if (yield from self._database.delete_at(found.txid if found else 0)):
-                    self._was_clear_refused = False
-                    return
-            raise changed()
+            statements = [*self._if_used(_EXPECT_ALL_SEEN), "DELETE FROM items"]
+            yield from or_empty(self._batch(statements), [])
         except Conflict:
             self._was_clear_refused = True
             raise
+        self._was_clear_refused = False
+
+    def erase(self) -> Plan[None]:
+        yield from self._database.delete()
+        self._was_clear_refused = False
 
     def _note_seen(self, ids: list[int]) -> None:
         if self._seen is None:

@@ -105,30 +105,42 @@ class RoostSession(SessionABC):
             await refills.check_addition(self.session_id, self.database_name)
             await self._change(self._table.add(items))
 
-    async def pop_item(self) -> TResponseInputItem | None:
-        return await self._pop_item_with_validation(encrypted.check_for(self.session_id))
+    # `unchecked` gains the pop of an encrypted item whose key is in another process. Off because a
+    # wrong key there would empty the session. See journal/bugs/wrong_key_pops_all.md.
+    async def pop_item(self, *, unchecked: bool = False) -> TResponseInputItem | None:
+        check = (lambda _: None) if unchecked else encrypted.require_a_key
+        return await self._pop(check, reads_first=encrypted.is_any_pop_under_way())
 
     # An `EncryptedSession` looks for the next two by name. It pops until it can read an item, so
     # without them a wrong key would empty the session.
     _validatable_pop = pop_item
 
     async def _pop_item_with_validation(
-        self, validate: Callable[[TResponseInputItem], None] | None
+        self, validate: encrypted.Check
     ) -> TResponseInputItem | None:
+        return await self._pop(validate, reads_first=True)
+
+    async def _pop(self, validate: encrypted.Check, reads_first: bool) -> TResponseInputItem | None:
         if replacement := self._replacement_that_is("open"):
             items = await self._items_of(replacement)
             return items.pop() if items else None
         await self._check_removal()
-        popped: TResponseInputItem | None = await self._change(self._table.pop(validate))
+        popped: TResponseInputItem | None = await self._change(
+            self._table.pop(validate, reads_first)
+        )
         return popped
 
     async def clear_session(self) -> None:
-        """Deletes the whole database, so that the conversation also leaves the bucket."""
+        """Removes every item. A restore can undo that while the database's history lasts."""
         if replacement := self._replacement_that_is("open"):
             replacement.items = []
             return
         await self._check_removal()
         await self._change(self._table.clear())
+
+    async def erase(self) -> None:
+        """Deletes the whole database with its history, whatever it holds. Nothing can undo that."""
+        await self._change(self._table.erase())
 
     # The SDK's compaction looks for the next two by name. Without them it clears the session and
     # then refills it, and a worker that dies in between has lost the whole conversation.

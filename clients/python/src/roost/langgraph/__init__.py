@@ -6,5 +6,6 @@ from .._versions import require_tested
 require_tested("langgraph")
 
 from ._saver import RoostSaver  # noqa: E402
+from ._turn import Status  # noqa: E402
 
-__all__ = ["RoostSaver"]
+__all__ = ["RoostSaver", "Status"]

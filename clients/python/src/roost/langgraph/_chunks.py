@@ -10,8 +10,7 @@ from typing import Any
 
 from langgraph.pregel._messages import StreamMessagesHandler
 
-from ._attempts import current_attempt
-from ._run import Run
+from ._run import Run, current_attempt
 
 
 class HeldChunks:

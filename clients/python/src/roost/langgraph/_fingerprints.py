@@ -1,21 +1,57 @@
-"""Digests that are equal for a `Command` and its repeat, in any process. No I/O."""
+"""Digests that are equal for a `Command` or a call and its repeat, in any process. No I/O."""
 
+import contextlib
+import dataclasses
+import datetime
+import decimal
+import enum
 import functools
 import hashlib
+import ipaddress
 import re
 import secrets
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+import uuid
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from pathlib import PurePath
+from typing import Any, get_args, get_origin
 
 import ormsgpack
 from langchain_core.messages import BaseMessage
+from langchain_core.runnables import Runnable
+from langgraph._internal._constants import CONFIG_KEY_TASK_ID
 from langgraph.channels.binop import _get_overwrite
 from langgraph.checkpoint.serde.jsonplus import JsonPlusSerializer
+from langgraph.prebuilt import ToolRuntime
+from langgraph.runtime import Runtime
+from pydantic import AnyUrl, BaseModel
 
 # LangChain gives one to each message that is made without an id, so a repeat may have another.
 _GENERATED_ID = re.compile(rb"lc_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 # How the serializer begins each. The order of their members differs between processes.
 _SETS = [["builtins", "set"], ["builtins", "frozenset"]]
+# The fields of a message that differ each time that it is made. Its tool calls count by their data.
+_INCIDENTAL = ("id", "response_metadata", "usage_metadata", "tool_calls")
+_SCALARS = (
+    str,
+    bytes,
+    bytearray,
+    datetime.date,
+    datetime.time,
+    datetime.timedelta,
+    datetime.tzinfo,
+    complex,
+    range,
+    re.Pattern,
+    ipaddress.IPv4Address,
+    ipaddress.IPv6Address,
+    ipaddress.IPv4Network,
+    ipaddress.IPv6Network,
+    AnyUrl,
+    decimal.Decimal,
+    uuid.UUID,
+    PurePath,
+)
 
 
 def fingerprint(value: Any, counts: Callable[[str], bool] = lambda _: False) -> str:
@@ -29,9 +65,98 @@ def fingerprint(value: Any, counts: Callable[[str], bool] = lambda _: False) -> 
     return _digest(_GENERATED_ID.sub(lambda it: it[0] if counts(it[0].decode()) else b"", data))
 
 
-def first_fingerprint(value: Any) -> str:
-    """As an earlier release made it, which sorted no set and left out every generated id."""
-    return _digest(_GENERATED_ID.sub(b"", _serialized(value)[1]))
+def is_same(one: Any, other: Any) -> bool:
+    """Equal sets can be serialized differently, and some types have no usable `==`."""
+    with contextlib.suppress(Exception):
+        if one is other or one == other:
+            return True
+    return fingerprint(one) == fingerprint(other)
+
+
+def gist(
+    arguments: Any,
+    state: object = None,
+    unsaved: Mapping[str, object] | None = None,
+    note_object: Callable[[object], None] = lambda _: None,
+) -> str:
+    """A digest of the data in a call's arguments, which being saved and loaded does not change.
+
+    It leaves out messages' ids, a node's config, and `unsaved` fields with those very values. It
+    has only a name for `state` and for its collections, which a `Command` may since update. Of what
+    is not data, such as a client, it has only the class, and gives the rest to `note_object`.
+    """
+    fields = state if isinstance(state, dict) else getattr(state, "__dict__", {})
+    names = {id(it): str(name) for name, it in [*fields.items(), ("", state)]}
+
+    def is_unsaved(key: Any, value: object) -> bool:
+        own = (unsaved or {}).get(key, is_unsaved)
+        return own is value or (type(own) is type(value) is int and own == value)
+
+    def data(it: Any, around: tuple[int, ...], is_loose: bool = False) -> object:
+        """A model's field is loose if its type names no class, so that records load as dicts."""
+        kind = type(it).__name__
+        if isinstance(it, enum.Enum):
+            return kind, data(it.value, around)
+        if it is None or isinstance(it, int | float):
+            return (str(it),)
+        if isinstance(it, _SCALARS):
+            return str(bytes(it) if isinstance(it, bytearray) else it)
+        if isinstance(it, BaseException):
+            return repr(it)
+        if id(it) in names or id(it) in around:
+            return names.get(id(it)), around.count(id(it)) and around.index(id(it))
+        if _is_nodes_own(it):
+            return None
+        around = (*around, id(it))
+
+        def record(own: Mapping[Any, Any], loose: Collection[str] = ()) -> object:
+            keys = (key for key in sorted(own, key=str) if not is_unsaved(key, own[key]))
+            return (), [
+                (str(key), data(own[key], around, is_loose or key in loose)) for key in keys
+            ]
+
+        if isinstance(it, BaseMessage) and it.type != "remove":
+            calls = [[each["name"], each["args"]] for each in getattr(it, "tool_calls", ())]
+            own = {key: each for key, each in it if key not in _INCIDENTAL}
+            return kind, data([own, calls], around, True)
+        if isinstance(it, Mapping):
+            return record(it)
+        if isinstance(it, set | frozenset):
+            return sorted(repr(data(each, around, is_loose)) for each in it)
+        if isinstance(it, list | tuple | deque):
+            items = [data(each, around, is_loose) for each in it]
+            return (kind, items) if hasattr(it, "_fields") and not is_loose else items
+        if not isinstance(it, Runnable):
+            if isinstance(it, BaseModel):
+                declared = type(it).model_fields.items()
+                typed = {key for key, each in declared if _names_a_class(each.annotation)}
+                parts = record(dict(it), dict(it).keys() - typed)
+                return parts if is_loose else (kind, parts)
+            if dataclasses.is_dataclass(it):
+                own = {each.name: getattr(it, each.name, None) for each in dataclasses.fields(it)}
+                return record(own) if is_loose else (kind, record(own))
+            # Whatever else can be saved is data too, such as an array or a secret.
+            with contextlib.suppress(Exception):
+                return kind, _digest(JsonPlusSerializer().dumps_typed(it)[1])
+        note_object(it)
+        return kind, None
+
+    return _digest(ascii(data(arguments, ())).encode())
+
+
+def _names_a_class(annotation: Any) -> bool:
+    """False only of `Any`, and of what is built from that and Python's own types."""
+    kind = get_origin(annotation) or annotation
+    module = getattr(kind, "__module__", "builtins").partition(".")[0]
+    is_own = module in ("builtins", "collections", "types", "typing")
+    return not is_own or any(map(_names_a_class, get_args(annotation)))
+
+
+def _is_nodes_own(it: object) -> bool:
+    """Whether it is a node's config or runtime, which differ in each run."""
+    configurable = it.get("configurable") if isinstance(it, Mapping) else None
+    is_config = isinstance(configurable, Mapping) and CONFIG_KEY_TASK_ID in configurable
+    return is_config or isinstance(it, Runtime | ToolRuntime)
 
 
 def _serialized(value: Any) -> tuple[str, bytes]:

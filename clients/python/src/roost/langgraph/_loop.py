@@ -2,83 +2,93 @@
 
 Whatever `durability` its caller chose:
 
-1. No node starts until every save that its graph has begun is durable, and each step is saved.
+1. No node starts until every save that its graph has begun is durable, and each step is saved. The
+   exceptions are the nodes that have no side effects, and nothing leaves the run ahead of those.
 2. A `@task`'s result reaches its caller, and state reaches a stream, only once it is durable.
-3. A graph that resumes first claims the thread, with its answer or else an empty write. The saver
-   refuses the write if another worker has written since the read.
+3. A graph begins with a save: its input, its `Command`, or else an empty write. That is refused if
+   another worker has the lease, or if what the graph has read is not current.
 4. Once a save has failed, no node or tool starts, no state is streamed, and the root raises that
    error.
-5. A run ends only after its saves, even if it is closed or cancelled.
+5. A run ends only after its saves, and the release of its lease, even if it is closed or cancelled.
 
 LangGraph's `durability="sync"` gives less. It does not wait for a run's input, a `Command`, a fork
 or a `@task`'s result. No public interface can fill the gap, because a saver learns of a save only
 when a background thread gets to it, and by then the node may be running. The loop sees each save as
 it is submitted, so it also covers the time that a subclass or a wrapper of the saver holds it back.
 
-A run that never calls a RoostSaver behaves as under LangGraph's own loops.
+A run that never calls a RoostSaver, and is no subgraph of one that does, behaves as under
+LangGraph's own loops.
 """
 
 import asyncio
 import concurrent.futures
 import contextlib
+import dataclasses
+import functools
 import threading
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, Self, cast
 
 import anyio
 from langchain_core.runnables.config import ContextThreadPoolExecutor
+from langgraph._internal._config import patch_configurable
 from langgraph._internal._constants import (
     CONFIG_KEY_RESUME_MAP,
+    CONFIG_KEY_RESUMING,
+    CONFIG_KEY_SCRATCHPAD,
+    NS_END,
     NULL_TASK_ID,
 )
+from langgraph.channels import UntrackedValue
 from langgraph.checkpoint.serde.types import ERROR, INTERRUPT, RESUME
-from langgraph.errors import GraphBubbleUp, GraphInterrupt
+from langgraph.constants import START
+from langgraph.errors import GraphBubbleUp, GraphInterrupt, is_invalid_resume
 from langgraph.pregel import main
+from langgraph.pregel._io import map_output_values
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
+from langgraph.pregel._write import ChannelWrite
 from langgraph.pregel.protocol import StreamProtocol
 from langgraph.types import Command, PregelExecutableTask
 
-from ._answers import Answers
 from ._attempts import (
     Attempt,
+    GivenUp,
     GuardedProc,
     ToolGate,
     attempt_of,
-    current_attempt,
+    calling_attempt,
     is_given_up,
+    is_on_an_event_loop,
     latest_attempt,
     stop_if_given_up,
     untimed,
 )
+from ._calls import Calls, Record, Slot
+from ._captures import callers_branch, captured_by, settings_in
 from ._chunks import HeldChunks
-from ._commands import (
-    ANSWERED_IDS_KEY,
-    LATEST_STOP,
-    Write,
-    answered_ids,
-    as_given,
-    is_late_copy,
-    merged,
-    note_of_stop,
+from ._commands import Commands, answer_in_use
+from ._in_place import EditsInPlace
+from ._outbox import TICKET_KEY, Outbox, Ticket, cancelled
+from ._questions import Questions, commands_of, join
+from ._reader import START_KEY, Start
+from ._resuming import (
+    alast_step_before_edits,
+    branch_for_replay,
+    last_nodes,
+    last_step_before_edits,
+    resume_only_this_call,
 )
-from ._questions import (
-    PLAIN_ANSWER,
-    QUESTIONS_KEY,
-    Questions,
-    bind_questions,
-    edit_of,
-    mark_bystanders,
-    note_failure,
-    note_questions,
-    replace_failed_answer,
-    retract_failure,
-    withhold_stray_answers,
-)
-from ._resuming import alast_step_before_edits, last_step_before_edits, resume_only_this_call
-from ._run import RUN_KEY, Run, RunEnded, in_run, run_of
+from ._revisions import Revision
+from ._rows import COMMAND, REVISES_KEY, RIDERS_KEY, Rider, Row, asked_in, copied
+from ._run import RUN_KEY, Run, current_attempt, follow_dropped_stream, run_of
+from ._timeouts import Clock
+from ._turn import RECOVERY_KEY
 
 FAILURE_NOTE = "The LangGraph run has stopped, because its checkpointer failed."
+# A graph has at most this many saves in one commit, or ahead of a node.
+_MOST_SAVES = 128
 
 
 class _Loop(PregelLoop):
@@ -87,11 +97,25 @@ class _Loop(PregelLoop):
     _start_save: Callable[..., Any]
     _run_and_save: Callable[..., Any]
     _after: Callable[..., Any]
-    _after_binding: Callable[..., Any]
+    _new_future: Callable[[], Any]
     _parents_last_step: str
 
-    def __init__(self, *args: Any, **options: Any) -> None:
-        super().__init__(*args, **options)
+    def __init__(self, given: Any, **options: Any) -> None:
+        # The attempt that has called this subgraph, which may be another thread's.
+        self._caller = attempt_of(config := options["config"])
+        self._slot: Slot | None = None
+        if self._caller and (scratchpad := config["configurable"].get(CONFIG_KEY_SCRATCHPAD)):
+            names = sorted(options["nodes"].keys() - {START}) or [START]
+            # A `Command`, like no input, goes on with what the subgraph has saved.
+            arguments = [None if isinstance(given, Command) else given]
+            callee = [[it.bound for it in options["nodes"].values()], settings_in(config)]
+            slot, rider = self._caller.call("graph", names, arguments, callee, callers_branch())
+            self._slot = slot
+            scratchpad = dataclasses.replace(scratchpad, subgraph_counter=lambda: slot[1])
+            riders = (*config["configurable"].get(RIDERS_KEY, ()), rider)
+            patch = {CONFIG_KEY_SCRATCHPAD: scratchpad, RIDERS_KEY: riders}
+            options["config"] = patch_configurable(config, patch)
+        super().__init__(given, **options)
         # Unlike `self.stream`, it never leads to a parent's stream too.
         self._own_stream = options["stream"]
         self._own_handlers: list[object] = []
@@ -102,30 +126,43 @@ class _Loop(PregelLoop):
         # A graph that a node calls for another thread is a run of its own.
         self._run = inherited if inherited and inherited.thread_id == thread_id else Run(thread_id)
         self._is_root = self._run is not inherited
+        if self._is_root and self._caller:
+            # Its questions reach its caller's thread, so it is guarded whatever saver it has.
+            self._run.uses_roost, self._run.question_key = True, self._caller.run.question_key
+        # The records of the calls that lead here go with the first save.
+        riders = () if self._is_root else self.config["configurable"].get(RIDERS_KEY, ())
+        self._riders: tuple[Rider, ...] = riders
         for config in (self.config, self.checkpoint_config):
             config["configurable"][RUN_KEY] = self._run
-        self.checkpoint_config["configurable"][ANSWERED_IDS_KEY] = answered_ids(self.input)
-        # The attempt that has called this subgraph, which may be another thread's.
-        self._caller = attempt_of(self.config)
+            config["configurable"][RIDERS_KEY] = () if self.checkpointer else riders
+            config["configurable"][START_KEY] = config["configurable"][TICKET_KEY] = None
+        self._start = Start(self.input if isinstance(self.input, Command) else None)
+        self._run.has_command |= self._is_root and self._start.command is not None
+        if self._is_root and not self.is_nested and self.input is None:
+            self._run.is_recovery = RECOVERY_KEY in self.config["configurable"]
+        self._first_config = patch_configurable(self.checkpoint_config, {START_KEY: self._start})
+        self.checkpoint_config = self._first_config
         # A graph with a wholly new config outlives the attempt, which may yet be waiting for it.
         self._waiter = self._caller or current_attempt.get()
-        if self._waiter:
-            self._waiter.has_called = True
-        # The writes of the step's `Command`s, until the channels have taken them.
-        self._unsaved_updates: list[Write] = []
-        self._saves_of_updates: list[Future[None]] = []
-        self._shown_at_first: set[str] = set()
-        self._has_saved = False
-        self._prepared: set[str] = set()
-        self._answers: Answers | None = None
+        self._commands: Commands | None = None
+        # It saves the graph's `Command`, once LangGraph too has found no fault with that.
+        self._save_command: Callable[[], None] | None = None
+        self._revision: Revision | None = None
+        self._edits: EditsInPlace | None = None
+        self._outbox = Outbox()
+        # It resolves once the latest save has joined a commit, or has failed.
+        self._joined: Future[None] | None = None
+        # The tasks that have ended in this run. The future resolves when the next one does.
+        self._stopped: set[str] = set()
+        self._next_stop: Future[None] = Future()
+        self._has_asked = False
+        self._step_clock = Clock()
         self._starting = threading.Lock()
-        if self._is_root:
-            is_answered = isinstance(self.input, Command) and self.input.resume is not None
-            # A subgraph of another thread is still given its parent's answer.
-            self._run.has_answer = is_answered or bool(
-                self.is_nested and inherited and inherited.has_answer
-            )
-        self._holds_plain_answer = False
+        # What the first step had stored for each task when the graph began.
+        self._stored: dict[str, list[Any]] = defaultdict(list)
+        self._calls: dict[str, Calls] = {}
+        # The caller, the slot and the end of each `@task` that is running.
+        self._slots: dict[str, tuple[Attempt, Slot, Future[None]]] = {}
         # The saves under way. Each is under the id of the `@task` that waits for it, or else None.
         self._saves: dict[Future[None], str | None] = {}
         # The `@task`s whose result this loop has saved before LangGraph asks it to.
@@ -153,9 +190,22 @@ class _Loop(PregelLoop):
                 self._chunks.hold(show, chunk, self._saves.copy())
         super().output_writes(task_id, writes, **options)
 
-    def _saves_of_earlier_attempts(self) -> list[Future[None]]:
-        """A subgraph that was given up may still be saving what this one is about to read."""
-        return [save for save, ns in self._run.saves.copy().items() if ns == self.checkpoint_ns]
+    def _saves_before_the_read(self) -> list[Future[None]]:
+        """A subgraph that was given up may still be saving what this one is about to read.
+
+        And a subgraph's nodes may have side effects, though the node that calls it has none.
+        """
+        own = [save for save, ns in self._run.saves.copy().items() if ns == self.checkpoint_ns]
+        return own + [save for it in self._runs_ahead() for save in it.ahead if not save.done()]
+
+    def _runs_ahead(self) -> list[Run]:
+        return [it.run for it in self._waiter.and_outer() if it.run.ahead] if self._waiter else []
+
+    def _is_read_in_doubt(self, error: BaseException) -> bool:
+        """An error before any save may rest on a stale read, so the graph then reads again."""
+        self._start.is_quick, run = False, self._run
+        is_unsaved = run.uses_roost and not (self._joined or run.failure)
+        return is_unsaved and isinstance(error, Exception) and not isinstance(error, GraphBubbleUp)
 
     @property
     def submit(self) -> Any:
@@ -167,47 +217,91 @@ class _Loop(PregelLoop):
         self._stock_submit = submit
 
     def _submit(self, work: Any, *args: Any, **options: Any) -> Any:
+        """LangGraph is told that a save has ended at once, or it would hold the next one back."""
         if work is self._checkpointer_put_after_previous:
-            return self._save(None, work, *args)
-        if work is self.checkpointer_put_writes:
-            task_id = args[2]
-            return self._save(task_id if task_id in self._saved_early else None, work, *args)
-        # Only the call of a `@task` has this option.
-        if options.get("__next_tick__"):
+            self._save(args[3]["id"], functools.partial(cast(Any, work), None, ()), *args[2:])
+        elif work is self.checkpointer_put_writes:
+            self._save(args[2], work, *args, riders=self._records_for(args[2], args[1]))
+        elif options.get("__next_tick__"):
+            # Only the call of a `@task` has this option.
             return self._stock_submit(self._run_and_save, work, *args, **options)
-        return self._stock_submit(work, *args, **options)
+        else:
+            return self._stock_submit(work, *args, **options)
+        ended = self._new_future()
+        ended.set_result(None)
+        return ended
 
-    def _save(self, waiter: str | None, work: Any, *args: Any) -> Any:
+    def _records_for(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> Iterator[Rider]:
+        task, channels = getattr(self, "tasks", {}).get(task_id), {name for name, _ in writes}
+        # A call that has only failed leaves nothing that another could be given.
+        if task and task_id in self._slots and channels - {ERROR}:
+            yield from task.config["configurable"][RIDERS_KEY]
+        if task_id in self._calls and channels & {ERROR, INTERRUPT}:
+            yield from self._calls[task_id].tools_results()
+        if task and self._edits and channels.isdisjoint((ERROR, INTERRUPT)):
+            yield from self._edits.rows_for(task_id)
+
+    def _save(
+        self, key: str, work: Any, config: Any, *args: Any, riders: Iterable[Rider] = ()
+    ) -> None:
         """Saves stay out of LangGraph's executor, where tasks that wait could hold every slot."""
         # Unlike the save's own future, this one resolves only after the run knows of a failure.
         settled: Future[None] = Future()
+        ticket, run = Ticket(self._outbox, key, Future()), self._run
 
         def settle(save: Any) -> None:
-            if save.cancelled():
-                error = RuntimeError("a save was cancelled, and may or may not have applied")
-            else:
-                error = save.exception()
-            self._run.failure = self._run.failure or error
+            run.fail(cancelled() if save.cancelled() else save.exception())
             del self._saves[settled]
-            del self._run.saves[settled]
+            del run.saves[settled]
             self._chunks.release()
             stopped_clocks.close()
+            if not ticket.joined.done():
+                ticket.joined.set_result(None)
             settled.set_result(None)
 
-        questions: Questions | None = self.config["configurable"].get(QUESTIONS_KEY)
-        if questions and questions.unsaved_ids():
-            work, args = self._after_binding, (questions, work, *args)
-        with self._run.closing, untimed(self._waiter) as stops:
-            if self._run.is_closed and is_given_up(self._caller):
+        with run.closing, untimed(self._waiter) as stops:
+            if run.is_closed and is_given_up(self._caller):
                 # It would come between the next turn's read and its first save.
-                self._run.failure = self._run.failure or RunEnded("the run has ended")
-            save = self._start_save(work, *args)
+                raise GivenUp("the run has ended")
+            riders, self._riders = (*self._riders, *riders, *self._unsaved_rows()), ()
+            config = patch_configurable(config, {RIDERS_KEY: riders, TICKET_KEY: ticket})
+            earlier = [self._joined] if self._joined else []
+            if not (run.lease and run.lease.fence):
+                # Another graph's first commit is taking the lease, and this one needs its fence.
+                earlier += [it for it in run.saves.copy() if it not in self._saves]
+            save = self._start_save(self._after, earlier, work, config, *args)
+            stops.enter_context(self._step_clock.stopped())
             stopped_clocks = stops.pop_all()
-            self._run.saves[settled] = self.checkpoint_ns
-        self._has_saved = True
-        self._saves[settled] = waiter
+            run.saves[settled], self._joined = self.checkpoint_ns, ticket.joined
+            self._saves[settled] = key if key in self._saved_early else None
         save.add_done_callback(settle)
-        return save
+
+    def _unsaved_rows(self) -> Iterator[Rider]:
+        if commands := self._commands:
+            ns = commands.config["configurable"]["checkpoint_ns"]
+            for number, (key, row) in commands.as_saved().items():
+                yield Rider(ns, commands.checkpoint_id, key, row)
+                commands.note_saved(number, row)
+
+    def _outer_rows(self) -> Iterator[tuple[Any, tuple[Any, ...]]]:
+        """An outer graph's row that this one has changed must be saved first, by its own saver."""
+        for commands in commands_of(self.config):
+            for number, (key, row) in commands.as_saved().items():
+                if commands is not self._commands:
+                    yield commands.loop.checkpointer, (commands.config, [(RESUME, row)], key)
+                    commands.note_saved(number, row)
+
+    def _hurry(self, is_last: bool = False) -> None:
+        if self._joined:
+            self._joined.add_done_callback(lambda _: self._outbox.hurry(is_last))
+
+    def _close(self) -> None:
+        """The root's last commit releases the lease, unless something else is under way."""
+        run = self._run
+        with run.closing:
+            run.is_closed |= self._is_root
+            is_alone = run.saves.copy().keys() <= self._saves.copy().keys()
+        self._hurry(self._is_root and is_alone and run.may_release())
 
     def _saves_of(self, waiter: str | None) -> list[Future[None]]:
         return [save for save, it in self._saves.copy().items() if it == waiter]
@@ -217,44 +311,89 @@ class _Loop(PregelLoop):
             return []
         # Several threads may call `@task`s at once.
         with self._starting:
-            is_first_step = self._answers is None
-            if is_first_step:
-                mark_bystanders(self)
-            self._answers = self._answers or self._load_answers()
-            for task in self.tasks.copy().values():
-                if not task.writes and task.id not in self._prepared:
-                    self._prepared.add(task.id)
-                    withhold_stray_answers(task, self._holds_plain_answer)
-                    if refusal := replace_failed_answer(self, task, self._save_writes):
-                        self._run.failure = self._run.failure or refusal
-                    else:
-                        retract_failure(self, task.id, self._save_writes)
-                    self._answers.before(task)
-                    self._guard(task)
-            if is_first_step:
-                self._claim()
-        return self._saves_of(None)
+            tasks = self.tasks.copy().values()
+            is_step = not any(isinstance(it.proc, GuardedProc) for it in tasks)
+            new = [it for it in tasks if not it.writes and not isinstance(it.proc, GuardedProc)]
+            for task in new:
+                self._guard(task)
+        saves = self._saves_of(None)
+        goes_ahead = is_step and len(saves) < _MOST_SAVES and all(map(self._is_harmless, new))
+        if is_step and self._is_outermost():
+            self._run.ahead = saves if goes_ahead else []
+        if goes_ahead:
+            return []
+        self._hurry()
+        return saves
 
-    def _guard(self, task: PregelExecutableTask) -> GuardedProc:
-        proc: object = task.proc
-        if not isinstance(proc, GuardedProc):
-            proc = GuardedProc(task, self._run, self._caller)
-            # A task is a frozen dataclass.
-            object.__setattr__(task, "proc", proc)
-        return proc
+    def _is_harmless(self, task: PregelExecutableTask) -> bool:
+        """A graph's start only copies its input, unless it has a router."""
+        if task.name == START and all(isinstance(it, ChannelWrite) for it in task.writers):
+            return True
+        return task.name in self._start.no_side_effects
 
-    def _note_call(self, task: PregelExecutableTask | None, caller: Attempt | None) -> None:
-        if task and caller:
-            self._guard(task).outer = caller
-            caller.has_called = True
+    def _is_outermost(self) -> bool:
+        return self._is_root and not self.is_nested
 
-    def _load_answers(self) -> Answers:
-        is_plain = self._run.has_answer and CONFIG_KEY_RESUME_MAP not in self.config["configurable"]
-        return Answers(self.checkpoint_pending_writes, is_plain, self._save_writes)
+    def _is_at_work(self) -> bool:
+        return any(
+            it.id not in self._stopped
+            and all(channel == RESUME for channel, _ in it.writes.copy())
+            and not is_given_up(getattr(it.proc, "outer", None))
+            for it in self.tasks.copy().values()
+        )
 
-    def _claim(self) -> None:
-        if self._has_persisted_parent and not self._has_saved:
+    def _guard(self, task: PregelExecutableTask) -> None:
+        if task.id not in self._calls:
+            ns = self.config["configurable"].get("checkpoint_ns", "")
+            stored = None if self.is_replaying else self._stored
+            rows = self._commands.rows.values() if self._commands else ()
+            scratchpad = task.config["configurable"][CONFIG_KEY_SCRATCHPAD]
+            managed = {key: it.get(scratchpad) for key, it in self.managed.items()}
+            untracked = {
+                key: it.get()
+                for key, it in self.channels.items()
+                if isinstance(it, UntrackedValue) and it.is_available()
+            }
+            place, is_updated = (ns, self.checkpoint["id"], task.id), any(it.update for it in rows)
+            self._calls[task.id] = Calls(place, stored, is_updated, managed, untracked)
+        calls, questions = self._calls[task.id], Questions(task, self._stored[task.id])
+        if questions.withdraw_contrary():
+            self._run.refusal = answer_in_use()
             self._save_writes(NULL_TASK_ID, ())
+        proc = GuardedProc(task, self._run, self._caller, calls, questions, self._step_clock)
+        # A task is a frozen dataclass.
+        object.__setattr__(task, "proc", proc)
+
+    def _begin_call(self, caller: Attempt | None, number: int, call: Any) -> tuple[int, Any]:
+        """Gives the number under which LangGraph is to call a `@task`, and what ends that call."""
+        if caller is None or call is None:
+            return number, lambda _: None
+        name = getattr(call.func, "__name__", type(call.func).__name__)
+        slot, rider = caller.call("task", [name], call.input, call.func)
+
+        def note(task: PregelExecutableTask | None) -> None:
+            if task and any(it[1] != ERROR for it in self._stored[task.id]):
+                caller.note_saved_before(slot)
+            if task is None or task.writes:
+                caller.calls.running.discard(slot)
+            if task and task.writes:
+                writes = copied([*task.writes])
+                task.writes.clear()
+                task.writes.extend(writes)
+            elif task:
+                cast(GuardedProc, task.proc).outer = caller
+                configurable = task.config["configurable"]
+                record = rider._replace(value=[*rider.value[:-1], task.id])
+                configurable[RIDERS_KEY] = (*configurable.get(RIDERS_KEY, ()), record)
+                if Record(*record.value).is_ambiguous:
+                    # It puts its twins' results in doubt, even if it never has one of its own.
+                    with self._run.closing:
+                        self._riders += (record,)
+                self._slots[task.id] = caller, slot, Future()
+                if self._edits:
+                    self._edits.note_given(task.id, [call.input, captured_by(call.func, set())])
+
+        return slot[1], note
 
     def _first(self, **options: Any) -> Any:
         """LangGraph calls this after its read, and before it prepares any task."""
@@ -268,124 +407,235 @@ class _Loop(PregelLoop):
             self._own_handlers = [
                 it for it in manager.inheritable_handlers if getattr(it, "parent_ns", ()) is None
             ]
+            streams = (it for it in manager.handlers if hasattr(it, "tap_output_aiter"))
+            if not (self._is_outermost() and all(it in self._own_handlers for it in streams)):
+                # Only the outermost graph's own stream can be held back, and none of events.
+                self._start.no_side_effects = ()
             manager.inheritable_handlers = [*manager.inheritable_handlers, ToolGate(self._run)]
-        self._shown_at_first = self._pending_interrupts()
         # Otherwise its input would be saved, perhaps after its run and in the way of the next.
         stop_if_given_up(self._caller)
         resume_only_this_call(self, self._parents_last_step)
-        # LangGraph may yet refuse the answer, which a later run must then not find.
-        saves: list[tuple[str, Sequence[tuple[str, Any]]]] = []
-        self._holds_plain_answer = bind_questions(self, self._is_root, lambda *it: saves.append(it))
-        updated_channels = super()._first(**options)
-        self._save_updates()
-        for save in saves:
-            self._save_writes(*save)
+        is_resumed = self._has_persisted_parent and self._loaded_latest
+        # The namespace of a subgraph that remembers its earlier calls has no task's id.
+        caller = self._caller if is_resumed and NS_END in "".join(self.checkpoint_ns) else None
+        if caller and self._slot and caller.note_saved_before(self._slot):
+            self._riders = self._riders[:-1]
+        writes = self.checkpoint_pending_writes
+        for write in writes:
+            # A record's task id names the task that it is for after its first colon.
+            self._stored[write[0].split(":")[:2][-1]].append(write)
+        self._commands = commands = Commands(self)
+        writes[:] = [it for it in writes if it[:2] != (NULL_TASK_ID, RESUME)]
+        join(commands, self._is_root)
+        branch_for_replay(self)
+        given, configurable = self.input, self.config["configurable"]
+        is_resuming = self.checkpoint["channel_versions"] and configurable.get(
+            CONFIG_KEY_RESUMING, True
+        )
+        if isinstance(given, Command) and is_resuming and given != Command():
+            self._take(commands, given, options["updated_channels"])
+        try:
+            updated_channels = super()._first(**options)
+        finally:
+            if self.input is not given:
+                self.input = given
+                self.config["configurable"].pop(CONFIG_KEY_RESUME_MAP, None)
+        self._begin_saves()
         return updated_channels
 
+    def _take(self, commands: Commands, given: Command[Any], updated: set[str] | None) -> None:
+        """LangGraph is left only the answer, to check it, and `put_writes` drops that."""
+        self._revision = revision = commands.take(given)
+        self.input = None if given.resume is None else Command(resume=given.resume)
+        if revision and updated is not None:
+            updated |= revision.updated
+        revised = revision and revision.checkpoint(updated)
+
+        def save() -> None:
+            if revised:
+                parent = (self.prev_checkpoint_config or {}).get("configurable", {})
+                is_answer = given.resume is not None and commands.has_new_update
+                patch = {REVISES_KEY: is_answer, "checkpoint_id": parent.get("checkpoint_id")}
+                config = patch_configurable(commands.config, patch)
+                put, metadata = self._checkpointer_put_after_previous, self.checkpoint_metadata
+                self._submit(put, None, (), config, revised[0], metadata, revised[1])
+                self.checkpoint_previous_versions = revised[0]["channel_versions"].copy()
+            elif rows := commands.as_saved():
+                key, row = rows[max(rows)]
+                commands.note_saved(max(rows), row)
+                self._save_writes(key, [(RESUME, row)])
+
+        self._save_command = save
+
+    def _begin_saves(self) -> None:
+        save, self._save_command, self._revision = self._save_command, None, None
+        if save:
+            save()
+        if self._run.uses_roost and self._has_persisted_parent and not self._joined:
+            self._save_writes(NULL_TASK_ID, ())
+
+    def _put_checkpoint(self, metadata: Any) -> None:
+        """The step is left behind, and with it any answer that no question has taken."""
+        if commands := self._commands:
+            if self._save_command:
+                # It begins a branch, and the branch's first checkpoint has the update.
+                commands.unsaved.clear()
+                self._delta_channels_forced_snapshot |= (
+                    self._revision.deltas() if self._revision else set()
+                )
+            for row in commands.rows.values():
+                row.reach = None
+            self._save_command = self._revision = commands.brought = None
+        super()._put_checkpoint(metadata)
+        self._calls, self._step_clock = {}, Clock()
+        self._stopped, self._has_asked = set(), False
+
     def _save_writes(self, task_id: str, writes: Sequence[tuple[str, Any]]) -> None:
-        if self.checkpointer_put_writes is None:
-            return
-        path = [""] if self.checkpointer_put_writes_accepts_task_path else []
-        args = self.checkpoint_config, writes, task_id, *path
-        # A later run must not find an answer without the update that came with it.
-        self._save(None, self._after, self._saves_of_updates, self.checkpointer_put_writes, *args)
-
-    def _take_updates(self, answer: Any, writes: Sequence[Write]) -> None:
-        """It saves nothing yet: an update that a channel refuses would fail every later read."""
-        if self._addressed_checkpoint_superseded:
-            # Those at an earlier checkpoint belong to another branch, and stay as they are.
-            stored = self.checkpoint_pending_writes
-            earlier = [it[1:] for it in stored if it[0] == NULL_TASK_ID and it[1] != RESUME]
-            updates = [*earlier, *writes]
-        elif is_late_copy(self, answer, writes):
-            return
-        else:
-            updates = merged(self, answer, writes)
-        durability, self.durability = self.durability, "exit"
-        try:
-            self._put_updates(updates)
-        finally:
-            self.durability = durability
-        self._unsaved_updates = as_given(self)
-
-    def _save_updates(self) -> None:
-        if updates := self._unsaved_updates:
-            self._unsaved_updates = []
-            self._put_updates(updates)
-            self._saves_of_updates = [*self._saves.copy()]
-
-    def _put_updates(self, updates: list[Write]) -> None:
-        others = [it for it in self.checkpoint_pending_writes if it[0] != NULL_TASK_ID]
-        self.checkpoint_pending_writes = others
-        super().put_writes(NULL_TASK_ID, updates)
+        if (put := self.checkpointer_put_writes) is not None:
+            path = [""] if self.checkpointer_put_writes_accepts_task_path else []
+            self._submit(put, self.checkpoint_config, writes, task_id, *path)
 
     def _save_result(self, task: PregelExecutableTask) -> list[Future[None]]:
         self._saved_early.add(task.id)
-        super().put_writes(task.id, task.writes)
+        super().put_writes(task.id, copied([*task.writes]))
+        # Otherwise it lingers for the results of the others.
+        if self._slots.copy().keys() <= self._saved_early:
+            self._hurry()
         return self._saves_of(task.id)
 
     def put_writes(self, task_id: str, writes: Any, **options: Any) -> None:
-        if self._answers is not None:
-            self._answers.after(task_id, writes)
-            if task := self.tasks.get(task_id):
-                note_failure(self, task, writes, self._answers, self._save_writes)
-        if self._holds_plain_answer:
-            note_questions(self, writes, self._save_writes)
-        has_updates = task_id == NULL_TASK_ID and any(it[0] != RESUME for it in writes)
+        if task_id == NULL_TASK_ID and self._save_command:
+            return
+        attempt, last = latest_attempt(getattr(self, "tasks", {}).get(task_id)), dict(writes)
+        if attempt and ERROR in last and is_invalid_resume(last[ERROR]):
+            attempt.answers.withdraw_invalid()
+        self._has_asked |= self._run.uses_roost and INTERRUPT in last and task_id not in self._slots
         if task_id in self._saved_early:
             self._saved_early.remove(task_id)
-        elif has_updates and self._run.uses_roost and isinstance(self.input, Command):
-            self._take_updates(self.input.resume, writes)
         else:
             super().put_writes(task_id, writes, **options)
 
+    def _note_committed(self, task: PregelExecutableTask) -> None:
+        if running := self._slots.pop(task.id, None):
+            caller, slot, end = running
+            caller.calls.running.discard(slot)
+            end.set_result(None)
+        with self._starting:
+            self._stopped.add(task.id)
+            stop, self._next_stop = self._next_stop, Future()
+        stop.set_result(None)
+
+    def _calls_before(self, retry: Attempt | None) -> list[Future[None]]:
+        """A retry waits for the `@task`s that its node has left running, to reuse their results.
+
+        Those of an attempt that has timed out may hang, and are left behind.
+        """
+        if retry is None or not retry.is_retry:
+            return []
+        running = self._slots.copy().values()
+        earlier = (it for it in running if it[0] is not retry and it[0].calls is retry.calls)
+        return [end for caller, _, end in earlier if not is_given_up(caller)]
+
+    def _pending_interrupts(self) -> set[str]:
+        if self._run.uses_roost:
+            return asked_in(self.checkpoint_pending_writes)
+        return super()._pending_interrupts()
+
+    def tick(self) -> bool:
+        has_tasks = super().tick()
+        if has_tasks and self._stays_paused():
+            self.status = "interrupt_before"
+            raise GraphInterrupt
+        if has_tasks and self._run.uses_roost and self.checkpointer:
+            self._edits = EditsInPlace(self)
+        return has_tasks
+
+    def _stays_paused(self) -> bool:
+        """A copy of an answer goes on after a fault, and so does a recovery. Neither gives leave to
+        pass a breakpoint, which the run may have died just short of."""
+        if not (commands := self._commands):
+            return False
+        is_copy, commands.is_copy = commands.is_copy, False
+        if not is_copy and not (self._run.is_recovery and self._is_resumed_step()):
+            return False
+        if is_copy and commands.is_paused():
+            return True
+        is_guarded = _names_any(self.interrupt_before, (it.name for it in self.tasks.values()))
+        is_guarded |= not is_copy and _names_any(self.interrupt_after, last_nodes(self))
+        return is_guarded and not commands.answers()
+
+    def _is_resumed_step(self) -> bool:
+        return self._has_persisted_parent and self.checkpoint["id"] == self.checkpoint_id_saved
+
+    def after_tick(self) -> None:
+        is_restored = self._edits and self._edits.finish()
+        super().after_tick()
+        if is_restored:
+            # A run returns the last values that it has streamed.
+            self._emit("values", map_output_values, self.output_keys, True, self.channels)
+
     def _emit(self, *args: Any, **options: Any) -> None:
         # A chunk waits only for the saves that have begun.
-        self._save_updates()
+        self._begin_saves()
         if self._run.failure is None:
             super()._emit(*args, **options)
 
     def _note_stop(self, error: BaseException | None) -> None:
+        if not (commands := self._commands):
+            return
+        if self.checkpoint["id"] != self.checkpoint_id_saved or not commands.rows:
+            is_at_breakpoint = isinstance(error, GraphInterrupt) and not any(error.args[:1])
+            if self._is_root and (is_at_breakpoint or self.status == "draining"):
+                # A plain answer that comes now is for the next question, and no copy of the last.
+                self._save_writes(f"{COMMAND}1", [(RESUME, vars(Row(over=True)))])
+            return
         # A stream that is closed at the question which it answers has not got past it.
-        is_closed = isinstance(error, GeneratorExit) and not self._shown_at_first
-        has_stopped = error is None or isinstance(error, GraphInterrupt) or is_closed
-        if (
-            self._run.uses_roost
-            and has_stopped
-            and (note := note_of_stop(self, self._shown_at_first))
-        ):
-            self._save_writes(LATEST_STOP, note)
+        is_closed = isinstance(error, GeneratorExit) and not commands.answers()
+        if error is None or isinstance(error, GraphInterrupt) or is_closed:
+            self._run.complaint = self._run.complaint or commands.complaint()
+            commands.note_stop()
+        if commands.unsaved:
+            self._save_writes(NULL_TASK_ID, ())
 
     def _end(self, error: BaseException | None) -> None:
         """Raises the run's failure in place of `error`, unless the caller needs to see that."""
-        failure = self._run.failure
+        failure = self._run.failure or self._run.refusal
+        if self._caller and self._slot:
+            self._caller.calls.running.discard(self._slot)
         self._run.is_over |= self._is_root
         is_quiet = error is None or isinstance(error, GraphBubbleUp | GeneratorExit)
+        if is_quiet:
+            failure = failure or self._run.complaint
         if not self._is_root:
             if is_quiet or isinstance(error, Exception):
                 self._run.stop_if_failed()
-        elif (
-            failure is not None
-            and not isinstance(failure, RunEnded)
-            and (is_quiet or isinstance(error, Exception | asyncio.CancelledError))
-        ):
+        elif failure and (is_quiet or isinstance(error, Exception | asyncio.CancelledError)):
             failure.add_note(FAILURE_NOTE)
             raise failure
 
 
 class _SyncLoop(_Loop, SyncPregelLoop):
+    _new_future = Future
+
     def __enter__(self) -> Self:
         self._join_run()
         # The nodes in other threads whose writes the runner has not yet handed over.
         self._uncommitted: dict[str, tuple[Future[Any], threading.Event]] = {}
-        self._savers = ContextThreadPoolExecutor()
+        self._savers = ContextThreadPoolExecutor(_MOST_SAVES)
         self._start_save = self._savers.submit
         try:
             with untimed(self._waiter):
-                concurrent.futures.wait(self._saves_of_earlier_attempts())
+                if (saves := self._saves_before_the_read()) and is_on_an_event_loop():
+                    raise RuntimeError("this would block the saves that it waits for; use ainvoke")
+                concurrent.futures.wait(saves)
+                for run in self._runs_ahead():
+                    run.stop_if_failed()
                 self._parents_last_step = last_step_before_edits(self)
                 return super().__enter__()
         except BaseException as error:
+            if self.checkpointer and self._is_read_in_doubt(error):
+                with contextlib.suppress(Exception):
+                    self.checkpointer.get_tuple(self._first_config)
             self._finish(error)
             raise
 
@@ -397,7 +647,11 @@ class _SyncLoop(_Loop, SyncPregelLoop):
             self._finish(error)
 
     def _finish(self, error: BaseException | None) -> None:
+        self._close()
         self._savers.shutdown()
+        if self._is_root:
+            self._run.release()
+            concurrent.futures.wait(self._run.saves.copy())
         self._end(error)
 
     def _submit(self, work: Any, *args: Any, **options: Any) -> Any:
@@ -407,6 +661,7 @@ class _SyncLoop(_Loop, SyncPregelLoop):
         return future
 
     def _note_committed(self, task: PregelExecutableTask) -> None:
+        super()._note_committed(task)
         if found := self._uncommitted.pop(task.id, None):
             found[1].set()
 
@@ -419,18 +674,17 @@ class _SyncLoop(_Loop, SyncPregelLoop):
     def match_cached_writes(self) -> Any:
         """LangGraph calls this just before it starts a step, a `@task` or an error handler."""
         self._wait_for_commits()
-        while self.checkpointer and (edit := edit_of(self)) and edit.unread:
-            with untimed(self._waiter), in_run(self.config):
-                edit.learn([*self.checkpointer.list(edit.unread, limit=1)])
         self._wait_for(self._saves_before_a_node())
         return super().match_cached_writes()
 
     def accept_push(
-        self, task: PregelExecutableTask, *args: Any, **kwargs: Any
+        self, task: PregelExecutableTask, write_idx: int, call: Any = None
     ) -> PregelExecutableTask | None:
         """A `@task` whose result is in a cache does not run, so this waits for that save."""
-        with untimed(caller := latest_attempt(task)):
-            self._note_call(called := super().accept_push(task, *args, **kwargs), caller)
+        concurrent.futures.wait(self._calls_before(caller := calling_attempt(task)))
+        with untimed(caller):
+            number, note = self._begin_call(caller, write_idx, call)
+            note(called := super().accept_push(task, number, call))
             if called and called.writes:
                 self._wait_for(self._saves_before_a_node())
         return called
@@ -441,16 +695,10 @@ class _SyncLoop(_Loop, SyncPregelLoop):
             self._wait_for(self._save_result(task))
         return result
 
-    def _after_binding(self, questions: Questions, save: Any, *args: Any) -> Any:
-        """First saves which question has taken an open answer."""
-        if ids := questions.unsaved_ids():
-            saver: Any = questions.holder.checkpointer
-            saver.put_writes(questions.config, questions.writes(ids), PLAIN_ANSWER)
-            questions.stored_ids = ids
-        return save(*args)
-
     def _after(self, earlier: list[Future[None]], save: Any, *args: Any) -> None:
         concurrent.futures.wait(earlier)
+        for saver, row in self._outer_rows():
+            saver.put_writes(*row)
         save(*args)
 
     def _wait_for(self, saves: list[Future[None]]) -> None:
@@ -463,12 +711,21 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
         self._join_run()
         try:
             with untimed(self._waiter):
-                await _settled(self._saves_of_earlier_attempts())
+                if self._is_root:
+                    await follow_dropped_stream(
+                        self._run, getattr(self.input, "resume", None) is not None
+                    )
+                await _settled(self._saves_before_the_read())
+                for run in self._runs_ahead():
+                    run.stop_if_failed()
                 self._parents_last_step = await alast_step_before_edits(self)
                 return await super().__aenter__()
         except BaseException as error:
             try:
-                await _settled_despite_cancellation(self._saves)
+                if self.checkpointer and self._is_read_in_doubt(error):
+                    with contextlib.suppress(Exception):
+                        await self.checkpointer.aget_tuple(self._first_config)
+                await self._wind_up()
             finally:
                 self._end(error)
             raise
@@ -476,6 +733,8 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
     async def __aexit__(self, kind: Any, error: BaseException | None, trace: Any) -> bool | None:
         if not self._run.uses_roost:
             return await super().__aexit__(kind, error, trace)
+        self._run.is_leaving |= self._is_root
+        self._run.is_cancelled |= self._is_root and not isinstance(error, Exception | None)
         leaving = asyncio.create_task(self._leave(kind, error, trace))
         try:
             return await asyncio.shield(leaving)
@@ -485,7 +744,7 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
             error = cancellation
             with _past_anyios_cancellation(), contextlib.suppress(asyncio.CancelledError):
                 await asyncio.wait([leaving])
-            await _settled_despite_cancellation(self._run.saves if self._is_root else self._saves)
+            await self._wind_up()
             raise
         finally:
             self._end(error)
@@ -497,34 +756,38 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
             self._note_stop(exception[1])
             return await super().__aexit__(*exception)
         finally:
+            self._close()
             # A node may have abandoned a subgraph's stream, with saves under way.
-            await _settled(self._run.saves.copy() if self._is_root else self._saves)
+            await _settled(self._run.saves.copy() if self._is_root else self._saves.copy())
             if self._is_root:
-                # A synchronous node goes on in its thread, and its subgraph may have begun more.
-                await _settled(self._run.close())
+                self._run.release()
+                await _settled(self._run.saves.copy())
+
+    async def _wind_up(self) -> None:
+        try:
+            await _settled_despite_cancellation(self._run.saves if self._is_root else self._saves)
+        finally:
+            if self._is_root:
+                self._run.release()
+                await _settled_despite_cancellation(self._run.saves)
 
     def _start_save(self, save: Any, *args: Any) -> Any:
         return asyncio.ensure_future(save(*args))
 
-    def _save(self, waiter: str | None, work: Any, *args: Any) -> Any:
-        # LangGraph awaits some saves itself, and so would pass a cancellation on to them.
-        shielded = asyncio.shield(super()._save(waiter, work, *args))
-        # The run reports the error, so asyncio need not log it.
-        shielded.add_done_callback(lambda it: it.cancelled() or it.exception())
-        return shielded
+    def _new_future(self) -> Any:
+        return asyncio.get_running_loop().create_future()
 
     async def amatch_cached_writes(self) -> Any:
-        while self.checkpointer and (edit := edit_of(self)) and edit.unread:
-            with untimed(self._waiter), in_run(self.config):
-                edit.learn([it async for it in self.checkpointer.alist(edit.unread, limit=1)])
         await self._wait_for(self._saves_before_a_node())
         return await super().amatch_cached_writes()
 
     async def aaccept_push(
-        self, task: PregelExecutableTask, *args: Any, **kwargs: Any
+        self, task: PregelExecutableTask, write_idx: int, call: Any = None
     ) -> PregelExecutableTask | None:
-        with untimed(caller := latest_attempt(task)):
-            self._note_call(called := await super().aaccept_push(task, *args, **kwargs), caller)
+        await _settled(self._calls_before(caller := calling_attempt(task)))
+        with untimed(caller):
+            number, note = self._begin_call(caller, write_idx, call)
+            note(called := await super().aaccept_push(task, number, call))
             if called and called.writes:
                 await self._wait_for(self._saves_before_a_node())
         return called
@@ -537,20 +800,19 @@ class _AsyncLoop(_Loop, AsyncPregelLoop):
             await self._wait_for(self._save_result(task))
         return result
 
-    async def _after_binding(self, questions: Questions, save: Any, *args: Any) -> Any:
-        if ids := questions.unsaved_ids():
-            saver: Any = questions.holder.checkpointer
-            await saver.aput_writes(questions.config, questions.writes(ids), PLAIN_ANSWER)
-            questions.stored_ids = ids
-        return await save(*args)
-
     async def _after(self, earlier: list[Future[None]], save: Any, *args: Any) -> None:
         await _settled(earlier)
+        for saver, row in self._outer_rows():
+            await saver.aput_writes(*row)
         await save(*args)
 
     async def _wait_for(self, saves: list[Future[None]]) -> None:
         await _settled(saves)
         self._run.stop_if_failed()
+
+
+def _names_any(stops: Any, nodes: Iterable[str]) -> bool:
+    return any(stops == "*" or it in stops for it in nodes)
 
 
 def _past_anyios_cancellation() -> anyio.CancelScope:

@@ -1,41 +1,71 @@
 """The reads of one LangGraph thread, as plans."""
 
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
 from langgraph._internal._constants import CONFIG_KEY_RESUMING, NULL_TASK_ID
 from langgraph.checkpoint.base import CheckpointTuple, DeltaChannelHistory, get_checkpoint_id
 from langgraph.checkpoint.serde.base import SerializerProtocol
+from langgraph.checkpoint.serde.types import INTERRUPT
+from langgraph.pregel._task_status import read_task_statuses
+from langgraph.types import Command
 
-from .._databases import Databases, Query, is_too_large, or_empty, read
-from .._errors import Conflict, Error, SqlError
+from .._databases import Databases, Query, or_empty, read
+from .._errors import Conflict, Error, SqlError, is_too_large
 from .._hrana import Row, Statement, Value
+from .._operations import Operations
 from .._plan import Plan
+from . import _earlier as earlier
 from . import _sql as sql
-from ._commands import ANSWERED_IDS_KEY, MARK
+from ._commands import is_by_id
 from ._delta import gather
-from ._edits import question_ids
+from ._in_place import edit_in_doubt, edits_in
 from ._pieces import Hints
+from ._rows import COMMAND, asked_in
+from ._rows import Row as CommandRow
 from ._run import run_of
-from ._stored import Checkpoints, ReadId, Stored, unpack
+from ._stored import Checkpoints, Past, ReadId, Stored, unpack
+from ._turn import LEASE, Status
 from ._update import Update, update_of, writers_of
 from ._writer import Stamp, Writer
 
 # How many checkpoints a search reads the metadata of, and a listing reads whole, in one request.
 _PAGE_ROWS = 256
+_QUICK = {"Roost-Read": "quick"}
+_EDITS = {"update", "fork"}
+# In the config of a graph's first read: its `Start`.
+START_KEY = "__pregel_roost_start"
+
+
+@dataclass
+class Start:
+    """What a graph and its saver tell each other at its first read."""
+
+    command: Command[Any] | None
+    is_quick: bool = True
+    """The graph's first save is refused unless this read was current. Nothing leaves the run before
+    that save, so the read itself need not wait for the bucket."""
+    no_side_effects: Collection[str] = ()
 
 
 class Reader:
     def __init__(
-        self, thread_id: object, databases: Databases, serde: SerializerProtocol, hints: Hints
+        self,
+        thread_id: object,
+        databases: Databases,
+        serde: SerializerProtocol,
+        hints: Hints,
+        lease_s: float,
     ) -> None:
         self._id = thread_id
         self._client = databases.client
         self._database = databases.database(thread_id)
         self._serde = serde
         self._hints = hints
+        self._lease_s = lease_s
 
     def get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
         ns, wanted = namespace(config), get_checkpoint_id(config) or None
@@ -43,9 +73,13 @@ class Reader:
         first_read = (update or Update()).latest
         known = (writer := self._writer(config)).known
         queries = [(query, [ns, wanted]) for query in sql.GET_ONE]
-        results = yield from or_empty(self._read_with_stamp(queries), [])
+        start: Start | None = config["configurable"].get(START_KEY)
+        database = self._database.bearing(_QUICK) if start and start.is_quick else self._database
+        results = yield from or_empty(_read_with_stamp(database, queries), [])
         stamps = results.pop() if results else []
         writer.note_read(Stamp(*stamps[0]) if stamps else Stamp(), known)
+        if start and not start.is_quick:
+            writer.stop_if_overtaken()
         found = self._checkpoints(results)
         if not found:
             if not wanted:
@@ -69,26 +103,66 @@ class Reader:
         read_id = stored.read_id()
         read_id.latest = first_read.setdefault(place, stored.latest)
         decoded = self.decode(stored, read_id)
+        if update and update.keeps_results and (edits := edits_in(decoded.pending_writes or ())):
+            raise edit_in_doubt(min(edits), "clearing its step's tasks would drop that")
         if update and is_start:
             update.commands = [
                 it[1:] for it in decoded.pending_writes or () if it[0] == NULL_TASK_ID
             ]
-        if answered := config["configurable"].get(ANSWERED_IDS_KEY):
-            asked = question_ids([it[1:] for it in decoded.pending_writes or ()])
-            if asked.isdisjoint(answered):
-                args: list[Value] = [ns, stored.id, NULL_TASK_ID, MARK]
-                results = yield from or_empty(
-                    read(self._database, [(sql.EARLIER_WRITES, args)]), []
-                )
-                # An edit of an earlier checkpoint leaves out the updates that were sent there.
-                marks = (
-                    self._unpack(*it[:2])
-                    for rows in results
-                    for it in rows
-                    if not it[2] or self._unpack(*it[3:]).get("source") != "update"
-                )
-                read_id.earlier_marks = [it for it in marks if isinstance(it, str)]
-        return decoded
+        if start and _may_be_late(start.command, decoded):
+            read_id.past = yield from self._past(stored, decoded.metadata.get("source") in _EDITS)
+        if wanted or update or run_of(config):
+            return decoded
+        return (yield from self._without_answered(decoded))
+
+    def _without_answered(self, found: CheckpointTuple) -> Plan[CheckpointTuple]:
+        """A question stays among its task's writes, for the history, but is open no longer."""
+        writes, root = found.pending_writes or [], (found.metadata.get("parents") or {}).get("")
+        if not asked_in(writes):
+            return found
+        rows = [*earlier.rows_of(writes).values()]
+        for stored in (yield from self._read(sql.GET_ONE, ["", root])).values() if root else ():
+            rows += earlier.rows_of(stored.pending_writes(self._serde)).values()
+        answered = {it for row in rows for it in row.answers}
+        for at, (task, channel, asked) in enumerate(writes):
+            if channel == INTERRUPT and isinstance(asked, Sequence):
+                still_open = [it for it in asked if it.id not in answered]
+                writes[at] = task, channel, asked if len(still_open) == len(asked) else still_open
+        return found
+
+    def status(self) -> Plan[Status]:
+        """The lease and the writes are of one moment, or else a run could end between the two."""
+        queries: list[Query] = [(query, ["", None]) for query in sql.GET_ONE]
+        results = yield from or_empty(
+            read(self._database, [*queries, (sql.GET_LEASE, [LEASE])]), []
+        )
+        if results and (lease := results[-1][0][0]) != "free":
+            return "running" if lease == "held" else "died"
+        found = Checkpoints.from_rows(results[:-1]).values()
+        writes = [it for stored in found for it in stored.pending_writes(self._serde)]
+        answered = {it for row in earlier.rows_of(writes).values() for it in row.answers}
+        if asked_in(writes) - answered:
+            return "waiting"
+        has_failed = any(it.error and not it.finished for it in read_task_statuses(writes).values())
+        return "failed" if has_failed else "idle"
+
+    def _past(self, stored: Stored, is_edit: bool) -> Plan[Past]:
+        args: list[Value] = [stored.ns, stored.id, COMMAND, NULL_TASK_ID, earlier.MARK, is_edit]
+        results = yield from or_empty(read(self._database, [(sql.PAST, args)]), [])
+        past, sources = Past(), set[str]()
+        for kind, metadata, task, channel, *packed in (row for rows in results for row in rows):
+            if len(sources) < 2 or sources == _EDITS:
+                sources.add(self._unpack(kind, metadata).get("source"))
+            if channel == INTERRUPT:
+                if sources <= _EDITS:
+                    past.asked |= asked_in([(task, channel, self._unpack(*packed))])
+            elif task == NULL_TASK_ID:
+                past.marks.append(str(self._unpack(*packed)))
+            elif task:
+                row = CommandRow(**self._unpack(*packed))
+                past.last = past.last or (row if sources == {"loop"} else None)
+                (past.edited if sources <= _EDITS else past.finished).append(row)
+        return past
 
     def _before_orphans(self, latest: Stored) -> Plan[Stored]:
         """Passes over what a subgraph saved for a root checkpoint that was itself never saved.
@@ -176,14 +250,6 @@ class Reader:
     def _writer(self, config: RunnableConfig) -> Writer:
         return writers_of(config).of(self._client, self._database.name)
 
-    def _read_with_stamp(self, queries: Sequence[Query]) -> Plan[list[list[Row]]]:
-        try:
-            return (yield from read(self._database, [*queries, (sql.GET_STAMP, ())]))
-        except SqlError as error:
-            if sql.HAS_NO_STAMP not in error.message:
-                raise
-        return (yield from read(self._database, [*queries, (sql.GET_STAND_IN, ())]))
-
     def _read(self, queries: list[str], args: list[Value]) -> Plan[Checkpoints]:
         results = yield from or_empty(read(self._database, [(it, args) for it in queries]), [])
         return self._checkpoints(results)
@@ -245,6 +311,25 @@ class Listing:
                 self._kept.update(page)
             read_id.listed_with = self._kept
         return found
+
+
+def _read_with_stamp(database: Operations, queries: Sequence[Query]) -> Plan[list[list[Row]]]:
+    try:
+        return (yield from read(database, [*queries, (sql.GET_STAMP, ())]))
+    except SqlError as error:
+        if sql.HAS_NO_STAMP not in error.message:
+            raise
+    return (yield from read(database, [*queries, (sql.GET_STAND_IN, ())]))
+
+
+def _may_be_late(command: Command[Any] | None, found: CheckpointTuple) -> bool:
+    """Whether an earlier checkpoint may have had it."""
+    if command is None or command.resume is None:
+        return False
+    asked = asked_in(found.pending_writes or ())
+    if not asked or (is_by_id(command.resume) and {*command.resume} - asked):
+        return True
+    return bool(command.update or command.goto) and found.metadata.get("source") in _EDITS
 
 
 def namespace(config: RunnableConfig) -> str:

@@ -14,7 +14,11 @@ from typing import Any
 
 from langgraph._internal._config import patch_configurable
 from langgraph._internal._constants import CONFIG_KEY_RESUMING, CONFIG_KEY_TASK_ID, NS_END
+from langgraph.constants import START
 from langgraph.pregel._loop import PregelLoop
+from langgraph.pregel._task_status import read_task_statuses
+
+from ._rows import rows_in
 
 # In a config: the loop of the graph that it was made for.
 _LOOP_KEY = "__pregel_roost_loop"
@@ -62,5 +66,29 @@ def resume_only_this_call(loop: PregelLoop, parents_last_step: str) -> None:
         configurable.pop(CONFIG_KEY_RESUMING, None)
 
 
+def branch_for_replay(loop: PregelLoop) -> None:
+    """LangGraph replays an edit in place, where tasks' first results would hide their new ones."""
+    configurable = loop.config["configurable"]
+    if loop.is_nested:
+        is_replay = configurable["checkpoint_ns"] in configurable.get("checkpoint_map", ())
+    else:
+        is_replay = loop._addressed and getattr(loop.input, "resume", None) is None
+    writes = loop.checkpoint_pending_writes
+    has_begun = any(it.finished for it in read_task_statuses(writes).values())
+    is_answered = any(it.answers for it in rows_in(writes).values())
+    if is_replay and was_edited(loop) and (has_begun or is_answered):
+        loop._addressed_checkpoint_superseded = True
+
+
 def was_edited(loop: PregelLoop) -> bool:
     return loop.checkpoint_metadata.get("source") in ("update", "fork")
+
+
+def last_nodes(loop: PregelLoop) -> list[str]:
+    """Those that ran in the step before this one, by the versions that they have seen."""
+    seen = {
+        node: max(int(str(it).partition(".")[0]) for it in versions.values())
+        for node, versions in loop.checkpoint["versions_seen"].items()
+        if versions and node in loop.nodes
+    }
+    return [node for node, it in seen.items() if it == max(seen.values()) and node != START]

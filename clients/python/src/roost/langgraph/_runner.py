@@ -1,76 +1,121 @@
-"""A subclass of LangGraph's private runner, which passes held chunks on without delay."""
+"""A subclass of LangGraph's private runner, which decides when a stream's reader gets its turn.
 
+That is only when the runner yields, as it does when a task ends. If other tasks are still at work,
+or one has failed, the next turn may be far off or never come. So the runner then waits for the
+chunks that are held. Otherwise the step goes on to its checkpoint, and one wait serves both.
+
+It also lets a step's other nodes finish when one has failed. To cancel them would stop no thread,
+and would drop the results of tools that a resume then ran again.
+"""
+
+import asyncio
 import concurrent.futures
-from collections.abc import AsyncIterator, Iterable, Iterator
-from concurrent.futures import Future
+from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import FIRST_COMPLETED, Future
 from typing import Any
 
-from langgraph.checkpoint.serde.types import RESUME
-from langgraph.errors import GraphBubbleUp
-from langgraph.pregel import main
-from langgraph.pregel._runner import PregelRunner
+from langgraph.errors import GraphInterrupt
+from langgraph.pregel import _runner, main
+from langgraph.pregel._runner import PregelRunner, _should_stop_others
 from langgraph.types import PregelExecutableTask
 
-from ._loop import _Loop, _settled, _SyncLoop
+from ._loop import _Loop, _SyncLoop
+from ._step_timeouts import Deadline
 
 
 class _Runner(PregelRunner):
-    """A stream's reader gets its turn only when the runner yields, as it does when a task ends.
+    def __init__(self, loop: _Loop, **options: Any) -> None:
+        super().__init__(**options)
+        self._loop, self._handled_exception_ids = loop, _Handled(loop)
 
-    If other tasks are still at work, or one has failed, the next turn may be far off or never
-    come. So the runner then waits for the chunks that are held. Otherwise the step goes on to its
-    checkpoint, and one wait serves both.
-    """
-
-    def tick(self, tasks: Iterable[PregelExecutableTask], **options: Any) -> Iterator[None]:
-        tasks = [*tasks]
+    def tick(self, tasks: Any, **options: Any) -> Iterator[None]:
         try:
-            for _ in super().tick(tasks, **options):
-                if any(map(_is_at_work, tasks)):
-                    concurrent.futures.wait(self._awaited())
-                yield
-        except GraphBubbleUp:
-            raise
-        except Exception:
-            concurrent.futures.wait(self._awaited())
-            yield
+            for turn, _ in enumerate(super().tick(tasks, **self._timed(options))):
+                for waits in self._waits(while_at_work=True) if turn else ():
+                    concurrent.futures.wait(waits, return_when=FIRST_COMPLETED)
+                if self._may_show():
+                    yield
+        except Exception as error:
+            if not (isinstance(error, GraphInterrupt) and self._loop._is_outermost()):
+                for waits in self._waits(while_at_work=False):
+                    concurrent.futures.wait(waits)
+                if self._is_durable():
+                    yield
             raise
 
-    async def atick(
-        self, tasks: Iterable[PregelExecutableTask], **options: Any
-    ) -> AsyncIterator[None]:
-        tasks = [*tasks]
+    async def atick(self, tasks: Any, **options: Any) -> AsyncIterator[None]:
+        has_begun = False
         try:
-            async for _ in super().atick(tasks, **options):
-                if any(map(_is_at_work, tasks)):
-                    await _settled(self._awaited())
-                yield
-        except GraphBubbleUp:
-            raise
-        except Exception:
-            await _settled(self._awaited())
-            yield
+            async for _ in super().atick(tasks, **self._timed(options)):
+                for waits in self._waits(while_at_work=True) if has_begun else ():
+                    await asyncio.wait(map(asyncio.wrap_future, waits), return_when=FIRST_COMPLETED)
+                has_begun = True
+                if self._may_show():
+                    yield
+        except Exception as error:
+            if not (isinstance(error, GraphInterrupt) and self._loop._is_outermost()):
+                for waits in self._waits(while_at_work=False):
+                    await asyncio.wait(map(asyncio.wrap_future, waits))
+                if self._is_durable():
+                    yield
             raise
 
     def commit(self, task: PregelExecutableTask, exception: BaseException | None) -> None:
         try:
             super().commit(task, exception)
         finally:
-            if isinstance(loop := self._loop(), _SyncLoop):
-                loop._note_committed(task)
+            self._loop._note_committed(task)
 
-    def _awaited(self) -> set[Future[None]]:
-        if isinstance(loop := self._loop(), _SyncLoop):
+    def _timed(self, options: dict[str, Any]) -> dict[str, Any]:
+        if (seconds := options.get("timeout")) and self._loop._run.uses_roost:
+            return options | {"timeout": Deadline(self._loop._step_clock, seconds)}
+        return options
+
+    def _waits(self, while_at_work: bool) -> Iterator[list[Future[None]]]:
+        loop = self._loop
+        if isinstance(loop, _SyncLoop):
             loop._wait_for_commits()
-        return loop._chunks.awaited() if isinstance(loop, _Loop) else set()
+        if not while_at_work:
+            loop._hurry()
+        for save in [*loop._chunks.awaited(), *loop._run.ahead]:
+            while not save.done():
+                stop = loop._next_stop
+                if while_at_work and not loop._is_at_work():
+                    return
+                yield [save, stop] if while_at_work else [save]
 
-    def _loop(self) -> object:
-        return getattr(self.put_writes(), "__self__", None)
+    def _is_durable(self) -> bool:
+        """A node that has no side effects may already have streamed what it made of its state."""
+        run = self._loop._run
+        return all(it.done() and run.failure is None for it in run.ahead)
+
+    def _may_show(self) -> bool:
+        """Whoever is shown the run's last question must find the thread free for the answer."""
+        loop = self._loop
+        is_ending = loop._is_outermost() and loop._has_asked and not loop._is_at_work()
+        return self._is_durable() and not is_ending
 
 
-def _is_at_work(task: PregelExecutableTask) -> bool:
-    return all(channel == RESUME for channel, _ in task.writes.copy())
+class _Handled(set[int]):
+    """Tells `_should_stop` whose step it is."""
+
+    def __init__(self, loop: _Loop) -> None:
+        self.loop, self.has_failed = loop, False
+
+
+def _should_stop(done: Any, *, handled_exception_ids: Any = None) -> bool:
+    has_failed = _should_stop_others(done, handled_exception_ids=handled_exception_ids)
+    if not (isinstance(step := handled_exception_ids, _Handled) and step.loop._run.uses_roost):
+        return has_failed
+    step.has_failed |= has_failed
+    return step.has_failed and not step.loop._is_at_work()
+
+
+def _new_runner(**options: Any) -> PregelRunner:
+    loop = getattr(options["put_writes"](), "__self__", None)
+    return _Runner(loop, **options) if isinstance(loop, _Loop) else PregelRunner(**options)
 
 
 def install_runner() -> None:
-    vars(main).update(PregelRunner=_Runner)
+    vars(main).update(PregelRunner=_new_runner)
+    vars(_runner).update(_should_stop_others=_should_stop)

@@ -1,7 +1,7 @@
 """LangGraph's interface, sync and async, over the plans of a thread."""
 
 import secrets
-from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from langchain_core.runnables import RunnableConfig
@@ -16,18 +16,27 @@ from langgraph.checkpoint.base import (
 from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._async import AsyncClient
-from .._databases import Databases
+from .._databases import Databases, or_empty
 from .._errors import NotExecuted, OutcomeUnknown
+from .._feeds import Due
+from .._leases import DEFAULT_TTL_S
+from .._names import is_plain
 from .._plan import Plan
 from .._sync import Client
+from . import _sql as sql
 from ._chunks import watch_messages
 from ._loop import install_loops
 from ._pieces import Hints
-from ._run import in_run, in_turn
+from ._reader import START_KEY
+from ._run import in_run, in_turn, run_of
 from ._runner import install_runner
+from ._step_timeouts import watch_step_timeouts
+from ._stored import unpack
 from ._streams import watch_aborts, watch_logs
 from ._thread import Thread
 from ._timeouts import watch_timeouts
+from ._tools import watch_tools
+from ._turn import LEASE, RECOVERY_KEY, Status
 from ._update import watch_updates
 
 
@@ -39,6 +48,10 @@ class RoostSaver(BaseCheckpointSaver[str]):
             serves only `ainvoke` and its kin, and needs no threads.
         prefix: What the databases' names start with, and so what a token must cover.
         strict: Whether reads trust no clock, even with `--quick-reads`.
+        lease_s: For how long after a worker's death its thread refuses other runs.
+        no_side_effects: Nodes that may start before the state that they read is durable.
+        question_key: Gives the part of an `interrupt`'s value that must not have changed when the
+            question takes its answer. By default that is all of it.
         serde: LangGraph's serializer, if not its default.
     """
 
@@ -51,15 +64,59 @@ class RoostSaver(BaseCheckpointSaver[str]):
         # because other nodes trust none anyway, and it makes each step of a transaction wait for
         # the bucket. See journal/witnessed-reads.md.
         strict: bool = False,
+        lease_s: float = DEFAULT_TTL_S,
+        # Saves a wait before each of these nodes. Off because only their author knows that they
+        # act on nothing. Name the nodes that only call a model. See journal/one-commit-a-step.md.
+        no_side_effects: Iterable[str] = (),
+        question_key: Callable[[Any], object] | None = None,
         serde: SerializerProtocol | None = None,
     ) -> None:
+        if lease_s <= 0:
+            raise ValueError("lease_s must be over 0")
+        if isinstance(no_side_effects, str):
+            raise TypeError("no_side_effects takes a list of nodes' names")
         super().__init__(serde=serde)
         self._databases = Databases(client, prefix, strict)
         self._hints = Hints()
+        self._lease_s = lease_s
+        self._no_side_effects = frozenset(no_side_effects)
+        self._question_key = question_key
 
     def database_name(self, thread_id: str) -> str:
         """Where a thread is kept."""
         return self._databases.database(thread_id).name
+
+    def status(self, thread_id: str) -> Status:
+        """The first that is true: a run is under way, its worker has died, a question is open, or
+        a node has failed. Otherwise the thread is idle, as it is at a breakpoint."""
+        return self._databases.run(self._thread(thread_id).status())
+
+    async def astatus(self, thread_id: str) -> Status:
+        return await self._databases.arun(self._thread(thread_id).status())
+
+    def recovery(self, due: Due) -> RunnableConfig | None:
+        """If this, from `client.due`, is a run whose worker has died: the config to resume it with.
+
+        Give the graph no input. It raises `Conflict` if another worker has got there first.
+        """
+        return self._databases.run(self._recovery(due))
+
+    async def arecovery(self, due: Due) -> RunnableConfig | None:
+        return await self._databases.arun(self._recovery(due))
+
+    def _recovery(self, due: Due) -> Plan[RunnableConfig | None]:
+        if not (due.is_lease and due.name == LEASE and due.db.startswith(self._databases.prefix)):
+            return None
+        thread_id = due.db.removeprefix(self._databases.prefix)
+        if not is_plain(thread_id):
+            query = self._databases.named(due.db).execute((sql.GET_ID, sql.ID_PLACE))
+            found = yield from or_empty(query, None)
+            for row in found.rows if found else ():
+                thread_id = unpack(self.serde, *row)
+        # Another saver's prefix may begin with ours.
+        if self.database_name(thread_id) != due.db:
+            return None
+        return {"configurable": {"thread_id": thread_id, RECOVERY_KEY: True}}
 
     def get_next_version(self, current: str | None, channel: None) -> str:
         # Two branches of a thread count alike, and must not overwrite each other's values.
@@ -68,11 +125,19 @@ class RoostSaver(BaseCheckpointSaver[str]):
 
     def get_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         with in_run(config):
-            return self._databases.run(self._thread_of(config).get(config))
+            return self._databases.run(self._get(config))
 
     async def aget_tuple(self, config: RunnableConfig) -> CheckpointTuple | None:
         async with in_turn(config):
-            return await self._databases.arun(self._thread_of(config).get(config))
+            return await self._databases.arun(self._get(config))
+
+    def _get(self, config: RunnableConfig) -> Plan[CheckpointTuple | None]:
+        thread = self._thread_of(config)
+        if start := config["configurable"].get(START_KEY):
+            start.no_side_effects = self._no_side_effects
+        if self._question_key and (run := run_of(config)):
+            run.question_key = self._question_key
+        return thread.get(config)
 
     def get_delta_channel_history(
         self, *, config: RunnableConfig, channels: Sequence[str]
@@ -135,7 +200,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         metadata: CheckpointMetadata,
         new_versions: ChannelVersions,
     ) -> RunnableConfig:
-        async with in_turn(config):
+        with in_run(config):
             plan = self._thread_of(config).put(config, checkpoint, metadata, new_versions)
             return await self._databases.arun(plan)
 
@@ -157,7 +222,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         task_id: str,
         task_path: str = "",
     ) -> None:
-        async with in_turn(config):
+        with in_run(config):
             plan = self._thread_of(config).put_writes(config, writes, task_id, task_path)
             await self._databases.arun(plan)
 
@@ -204,7 +269,7 @@ class RoostSaver(BaseCheckpointSaver[str]):
         return self._thread(thread_id)
 
     def _thread(self, thread_id: object) -> Thread:
-        return Thread(thread_id, self._databases, self.serde, self._hints)
+        return Thread(thread_id, self._databases, self.serde, self._hints, self._lease_s)
 
 
 install_loops()
@@ -212,5 +277,7 @@ install_runner()
 watch_updates()
 watch_messages()
 watch_timeouts()
+watch_step_timeouts()
+watch_tools()
 watch_aborts()
 watch_logs(RoostSaver)

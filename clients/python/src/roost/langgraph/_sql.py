@@ -1,4 +1,4 @@
-"""A thread's tables and statements. None holds the thread's id, so a fork is a copy.
+"""A thread's tables and statements. None but `GET_ID` needs the thread's id, so a fork is a copy.
 
 Under `builtin`, which is no schema, SQLite finds its own `json_each` and never a table.
 """
@@ -45,11 +45,24 @@ EXPECT_STAMP = expect(
 )
 PUT_STAMP = """REPLACE INTO thread
   SELECT 1,?||hex(randomblob(8)),ifnull(max(saves),0)+1 FROM thread RETURNING stamp,saves"""
+GET_LEASE = "SELECT roost_lease(?)"
+# In the commit that takes a lease, this sees the state before the grant.
+WORKER_DIED = "WORKER_DIED"
+EXPECT_NO_DEATH = expect(WORKER_DIED, "roost_lease(?) != 'lapsed'")
+RECOVERED = "RECOVERED"
+EXPECT_DEATH = expect(RECOVERED, "roost_lease(?) = 'lapsed'")
+# A name that is a hash does not give the thread's id back, so a run stores that among the writes,
+# under a checkpoint that sorts too late for any prune.
+ID_PLACE = "", "~", "thread-id"
+GET_ID = "SELECT type, data FROM writes WHERE ns = ? AND checkpoint = ? AND task = ?"
 # Workers that know no stamps notice a rival's writes by this mark on their checkpoint.
 MARK_LAST_WRITE = """UPDATE checkpoints
   SET versions=json_set(versions,'$.__last_write__',hex(randomblob(8))) WHERE ns=? AND id=?"""
 
 PUT_CHECKPOINT = "REPLACE INTO checkpoints VALUES(?,?,?,?,?,?,?,?)"
+# It takes a namespace, an id, the versions that are new, and the checkpoint.
+REVISE_CHECKPOINT = """UPDATE checkpoints SET versions=json_patch(versions,?3),type=?4,data=?5
+  WHERE ns=?1 AND id=?2"""
 PUT_CHANNELS = "REPLACE INTO channels VALUES{}"
 PUT_FIRST_PIECE = "INSERT OR IGNORE INTO pieces VALUES(?,NULL,?,?)"
 # If the base is gone the size is NULL, and that fails the whole save.
@@ -76,13 +89,22 @@ PUT_WRITES = (
     "INSERT INTO writes VALUES{} ON CONFLICT DO UPDATE"
     " SET type=excluded.type,data=excluded.data WHERE idx<0"
 )
-DROP_RESULTS = "DELETE FROM writes WHERE ns=? AND checkpoint=? AND task=? AND idx>=0"
+# It takes the id of a root's checkpoint. An earlier release noted an answer by id only beside its
+# task, which may be a subgraph's, and did not say to which question.
+UPDATE_IN_DOUBT = "UPDATE_IN_DOUBT"
+EXPECT_NO_NOTED_ANSWER = expect(
+    UPDATE_IN_DOUBT,
+    """NOT EXISTS(SELECT 1 FROM (SELECT ns, max(id) AS id FROM checkpoints GROUP BY ns) c
+  CROSS JOIN writes w ON w.ns=c.ns AND w.checkpoint=c.id
+  WHERE c.id>=? AND w.task GLOB 'answer:*')""",
+)
+DROP_WRITES = "DELETE FROM writes WHERE ns=? AND checkpoint=? AND task=?"
 # A DeltaChannel is rebuilt from its ancestors' writes, so a run saves those before the checkpoint
 # that follows. One that comes later is another branch's, and would change a saved state.
 # A checkpoint's `versions` lists such channels under this key, which is no channel's name.
 REBUILT = "__rebuilt__"
-# EXPECT_NO_CHILD precedes PUT_WRITES. It takes a namespace, a checkpoint, a task, and the channel
-# of each of its results by index. A replayed task adds none, since its first results stand.
+# EXPECT_NO_CHILD precedes PUT_WRITES or a revision. It takes a namespace, a checkpoint, a task,
+# and the channel of each result by index. A replayed task adds none, since its first results stand.
 _ADDED = """FROM builtin.json_each(?4) w WHERE NOT EXISTS(
   SELECT 1 FROM writes WHERE ns=?1 AND checkpoint=?2 AND task=?3 AND idx=w.key)"""
 BRANCH_NEEDED = "BRANCH_NEEDED"
@@ -192,13 +214,13 @@ SWEEP = [
   DELETE FROM pieces WHERE digest NOT IN (SELECT digest FROM needed WHERE digest IS NOT NULL)""",
 ]
 
-# What a task (?3) wrote to a channel (?4) at the ancestors of a checkpoint (?2) of a namespace
-# (?1). Each write comes with whether the checkpoint that followed it began a branch, and with that
-# one's metadata.
-EARLIER_WRITES = """WITH RECURSIVE line(id) AS (
+# The ancestors of a checkpoint (?2) of a namespace (?1), the latest first. Each comes with the
+# metadata of its child, and with its `Command`s' rows (?3) and marks (a task ?4, a channel ?5).
+# With ?6 its questions come too.
+PAST = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT w.type, w.data,
-    EXISTS (SELECT 1 FROM checkpoints WHERE ns = ?1 AND id > c.parent AND id < c.id),
-    metadata_type, metadata
-  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id CROSS JOIN writes w
-  ON w.ns = ?1 AND checkpoint = parent AND task = ?3 AND channel = ?4"""
+  SELECT metadata_type, metadata, task, channel, w.type, w.data
+  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id LEFT JOIN writes w
+  ON w.ns = ?1 AND checkpoint = parent AND (task GLOB ?3 || '*' OR task = ?4 AND channel = ?5
+    OR channel = '__interrupt__' AND ?6)
+  AND NOT w.type GLOB 'pieces:*' ORDER BY c.id DESC, length(task) DESC, task DESC"""

@@ -1,7 +1,7 @@
 """Checkpoints as they are stored: reads the rows of any number at once, and decodes each later."""
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -10,7 +10,23 @@ from langgraph.checkpoint.serde.base import SerializerProtocol
 
 from .._hrana import Row
 from ._pieces import Tip, Tips, join
+from ._rows import Row as CommandRow
 from ._sql import IN_PIECES
+
+
+@dataclass
+class Past:
+    """The `Command`s that a checkpoint's ancestors were given, the latest first."""
+
+    edited: list[CommandRow] = field(default_factory=list)
+    """Those that only edits have followed."""
+    asked: set[str] = field(default_factory=set)
+    """The last questions of the steps that those edits have begun again."""
+    finished: list[CommandRow] = field(default_factory=list)
+    last: CommandRow | None = None
+    """The latest, if only the steps of runs have followed it."""
+    marks: list[str] = field(default_factory=list)
+    """Those of an earlier release."""
 
 
 class ReadId(str):
@@ -25,8 +41,8 @@ class ReadId(str):
     """The checkpoint that had ended its graph's last step, as a prune noted it."""
     caller: str | None = None
     """The task that called its subgraph. Earlier releases did not store it."""
-    earlier_marks: Sequence[str] = ()
-    """Those of the `Command`s to its ancestors, if the reader's may be a late copy."""
+    past: Past | None = None
+    """It is read only if the run's `Command` may be one of those, sent again."""
     listed_with: "Checkpoints | None" = None
     """What its listing has read, from which a `DeltaChannel` can be rebuilt with no request."""
 

@@ -1,5 +1,6 @@
 """The changes to one LangGraph thread, as plans."""
 
+import functools
 import json
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -15,24 +16,40 @@ from langgraph.checkpoint.base import (
     get_checkpoint_id,
     get_serializable_checkpoint_metadata,
 )
+from langgraph.checkpoint.serde.types import RESUME
 
-from .._databases import inserts, lacks_table, or_empty, read, write
-from .._errors import Conflict, Error, Rejected, SqlError
-from .._hrana import Row, Statement, Value
+from .._databases import fits, inserts, or_empty, read, write
+from .._errors import Conflict, Error, Rejected, SqlError, lacks_table
+from .._hrana import Result, Row, Statement, Value
+from .._leases import Lease
+from .._names import is_plain
 from .._plan import Plan
 from .._stream import Stream
 from . import _sql as sql
-from ._commands import MARK
+from ._outbox import TICKET_KEY, Save, Ticket
 from ._pieces import INLINE_BYTES, Piece, Tip, Tips, cut, split
 from ._reader import Reader, namespace
-from ._run import require_watched
+from ._rows import REVISES_KEY, RIDERS_KEY
+from ._run import Run, require_watched, run_of
 from ._stored import ReadId, Stored
+from ._turn import LEASE, write_edit, write_under
 from ._update import Update, update_of
 from ._writer import Stamp, conflict
 
 _REQUEST_BYTES = 4 << 20
 # A row may have 16 MiB.
 _LARGEST_WRITE_BYTES = 15 << 20
+
+_REFUSALS = {
+    sql.BRANCH_NEEDED: "this would change a DeltaChannel in the checkpoints after the one that it "
+    "starts from; make a branch with update_state first",
+    "PARALLEL_SUBGRAPH": "a subgraph that has checkpointer=True was called twice at once, so one "
+    "call would hide what the other saved; call it once at a time",
+    sql.WORKER_DIED: "the thread's last run never ended, so its nodes may have had their effects; "
+    "to run them again, resume it with no input",
+    sql.UPDATE_IN_DOUBT: "an earlier release has taken an answer in this step, perhaps to this "
+    "question; send the answer alone, and make any change with update_state",
+}
 
 _Statements: TypeAlias = Callable[[Tips, bool], tuple[list[Statement], Tips]]
 
@@ -58,9 +75,16 @@ class Thread(Reader):
             *self._pack(get_serializable_checkpoint_metadata(config, metadata)),
             *self._pack({**checkpoint, "channel_values": {}}),
         ]
-        expectations = _expect_to_hide_nothing(config, checkpoint["id"], metadata)
         place, update = (self._database.name, ns), update_of(config) or Update()
         writes = update.writes.pop(place, [])
+        if (is_answer := config["configurable"].get(REVISES_KEY)) is not None:
+            new = {name: versions[name] for name in new_versions}
+            put, expectations = _revise(ns, checkpoint["id"], new, row[-2:])
+            if is_answer:
+                expectations.append((sql.EXPECT_NO_NOTED_ANSWER, [checkpoint["id"]]))
+        else:
+            put = sql.PUT_CHECKPOINT, row
+            expectations = _expect_to_hide_nothing(config, checkpoint["id"], metadata)
         if place in update.latest and not expectations:
             # It is an update's, and builds on no parent: a copy, or the first of its namespace.
             expectations = _expect_latest(ns, checkpoint["id"], update.latest[place], None)
@@ -88,12 +112,12 @@ class Thread(Reader):
                 *writes,
                 *map(_put_piece, pieces),
                 *inserts(sql.PUT_CHANNELS, [ns], channels),
-                (sql.PUT_CHECKPOINT, row),
+                put,
                 *expectations,
                 *([(sql.EXPECT_CHANNELS, [ns, _json(unsent)])] if unsent else []),
             ], tips
 
-        yield from self._save(config, statements)
+        yield from self._save(config, checkpoint["id"], statements)
         update.latest[place] = checkpoint["id"]
         return self._config(ns, checkpoint["id"])
 
@@ -109,9 +133,17 @@ class Thread(Reader):
                 at: name for at, (name, _) in enumerate(writes) if name not in WRITES_IDX_MAP
             }
             batch.append((sql.EXPECT_NO_CHILD, [ns, checkpoint_id, task, _json(results)]))
-        if task == NULL_TASK_ID and any(name == MARK for name, _ in writes):
-            # These are the updates of all the step's `Command`s, merged.
-            batch.append((sql.DROP_RESULTS, [ns, checkpoint_id, task]))
+        batch += self._inserts(ns, checkpoint_id, task, path, writes)
+        if isinstance(checkpoint_id, ReadId) and (update := update_of(config)):
+            update.writes.setdefault((self._database.name, ns), []).extend(batch)
+        else:
+            # With no writes, this only claims the thread for a run that resumes it.
+            yield from self._save(config, task, lambda *_: (batch, {}))
+
+    def _inserts(
+        self, ns: str, checkpoint_id: str, task: str, path: str, writes: Sequence[tuple[str, Any]]
+    ) -> list[Statement]:
+        batch: list[Statement] = []
         rows: list[Row] = []
         for index, (channel, value) in enumerate(writes):
             kind, data = self._serde.dumps_typed(value)
@@ -121,36 +153,75 @@ class Thread(Reader):
             rows.append((WRITES_IDX_MAP.get(channel, index), channel, kind, packed))
         for some in _in_requests(rows):
             batch += inserts(sql.PUT_WRITES, [ns, checkpoint_id, task, path], some)
-        if isinstance(checkpoint_id, ReadId) and (update := update_of(config)):
-            update.writes.setdefault((self._database.name, ns), []).extend(batch)
-        else:
-            # With no writes, this only claims the thread for a run that resumes it.
-            yield from self._save(config, lambda *_: (batch, {}))
+        return batch
 
-    def _save(self, config: RunnableConfig, statements: _Statements) -> Plan[None]:
+    def _save(self, config: RunnableConfig, key: str, statements: _Statements) -> Plan[None]:
+        name, configurable = self._database.name, config["configurable"]
+        riders = [
+            statement
+            for it in configurable.get(RIDERS_KEY, ())
+            for statement in self._inserts(
+                it.ns, it.checkpoint_id, it.key, "", [(RESUME, it.value)]
+            )
+        ]
+        known = self._hints.get(name)
+        batch, tips = statements(known or {}, False)
+        # The next save may be of the same commit, and should build on these.
+        self._hints.learn(name, tips)
+        is_subgraphs = bool(namespace(config)) and _is_of_a_run(config)
+        save = Save([*batch, *riders], lambda: [*statements({}, True)[0], *riders], is_subgraphs)
+        send = functools.partial(self._send, config, known is None)
+        ticket: Ticket | None = configurable.get(TICKET_KEY)
+        if ticket and ticket.key == key and not ticket.joined.done():
+            return ticket.outbox.commit(save, ticket.joined, send)
+        return send([save], False)
+
+    def _send(
+        self, config: RunnableConfig, is_new: bool, saves: list[Save], is_last: bool
+    ) -> Plan[None]:
         """One transaction. It is sent again, with more, if a table or a value is not there."""
-        name, writer = self._database.name, self._writer(config)
-        known, is_whole = self._hints.get(name), False
-        schema = sql.SCHEMA if known is None else []
+        writer, schema, is_whole = self._writer(config), sql.SCHEMA if is_new else [], False
         while True:
-            batch, tips = statements(known or {}, is_whole)
+            batch = [each for it in saves for each in (it.whole() if is_whole else it.statements)]
+            if len(saves) > 1 and not fits(batch):
+                break
             try:
-                last = yield from write(self._database, [*schema, *writer.guarded(batch)])
+                last = yield from self._write(config, [*schema, *writer.guarded(batch)], is_last)
+                return writer.note_saved(Stamp(*last.rows[0]))
             except SqlError as error:
-                if refusal := _refusal(error, config):
-                    raise refusal from None
+                refusal, is_last = _refusal(error, saves[0].is_subgraphs), False
                 is_gone = any(it in error.message for it in (sql.BASE_IS_GONE, sql.CHANNEL_IS_GONE))
                 if lacks_table(error) and not schema:
                     schema = sql.SCHEMA
                 elif is_gone and not is_whole:
-                    self._hints.forget(name)
-                    known, is_whole = None, True
+                    self._hints.forget(self._database.name)
+                    is_whole = True
+                elif len(saves) == 1 or (refusal and refusal.code == sql.WORKER_DIED):
+                    raise refusal or error from None
                 else:
-                    raise
-            else:
-                writer.note_saved(Stamp(*last.rows[0]))
-                self._hints.learn(name, tips)
-                return
+                    break
+        # A node's result must not be lost for a fault of the checkpoint that follows it.
+        for save in saves:
+            yield from self._send(config, is_new, [save], False)
+
+    def _write(
+        self, config: RunnableConfig, statements: list[Statement], is_last: bool
+    ) -> Plan[Result]:
+        """An update has the lease for each of its commits. A save that is made by hand has none."""
+        run = run_of(config)
+        lease = Lease(self._client._keeper, self._database, LEASE, self._lease_s)
+        if run and (held := run.lease_for(self._client, lease)):
+            if not held.fence:
+                *saves, stamp = statements
+                statements = [*_checks_of_lease(run), *saves, *self._id_row(), stamp]
+            return write_under(held, statements, is_last)
+        if update_of(config) and not run:
+            return write_edit(lease, statements)
+        return write(self._database, statements)
+
+    def _id_row(self) -> list[Statement]:
+        is_hashed = not is_plain(str(self._id))
+        return self._inserts(*sql.ID_PLACE, "", [(RESUME, str(self._id))] * is_hashed)
 
     def delete(self) -> Plan[None]:
         self._hints.forget(self._database.name)
@@ -247,8 +318,27 @@ class Thread(Reader):
         return kind, zlib.compress(data)
 
 
+def _checks_of_lease(run: Run) -> list[Statement]:
+    if run.has_command:
+        return [(sql.EXPECT_NO_DEATH, [LEASE])]
+    return [(sql.EXPECT_DEATH, [LEASE])] if run.is_recovery else []
+
+
 def _is_of_a_run(config: RunnableConfig) -> bool:
     return any(key.startswith("__pregel_") for key in config["configurable"])
+
+
+def _revise(
+    ns: str, checkpoint_id: str, versions: dict[str, str], packed: list[Value]
+) -> tuple[Statement, list[Statement]]:
+    """The revision has taken in any updates that an earlier release left as pending writes."""
+    place: list[Value] = [ns, checkpoint_id]
+    return (sql.REVISE_CHECKPOINT, [*place, _json(versions), *packed]), [
+        (sql.DROP_WRITES, [*place, NULL_TASK_ID]),
+        (sql.MARK_LAST_WRITE, place),
+        (sql.EXPECT_NOT_PRUNED, place),
+        (sql.EXPECT_NO_CHILD, [*place, NULL_TASK_ID, _json([*versions])]),
+    ]
 
 
 def _expect_to_hide_nothing(
@@ -293,22 +383,16 @@ def _found_nothing(config: RunnableConfig, source: str | None) -> bool:
     return _is_of_a_run(config) and not config["configurable"].get("__pregel_replay_state")
 
 
-def _refusal(error: SqlError, config: RunnableConfig) -> Error | None:
+def _refusal(error: SqlError, is_subgraphs: bool) -> Error | None:
     """What it means for the caller that one of a save's expectations has failed."""
-    if sql.BRANCH_NEEDED in error.message:
-        return Rejected(
-            sql.BRANCH_NEEDED,
-            "this would change a DeltaChannel in the checkpoints after the one that it starts "
-            "from; make a branch with update_state first",
-        )
-    if sql.NOT_LATEST in error.message and namespace(config) and _is_of_a_run(config):
-        return Rejected(
-            "PARALLEL_SUBGRAPH",
-            "a subgraph that has checkpointer=True was called twice at once, so one call would "
-            "hide what the other saved; call it once at a time",
-        )
-    is_changed = sql.THREAD_CHANGED in error.message or sql.NOT_LATEST in error.message
-    return conflict() if is_changed else None
+    if sql.THREAD_CHANGED in error.message or (
+        sql.NOT_LATEST in error.message and not is_subgraphs
+    ):
+        return conflict()
+    if sql.RECOVERED in error.message:
+        return Conflict(sql.THREAD_CHANGED, "another worker has already resumed this run")
+    message = error.message.replace(sql.NOT_LATEST, "PARALLEL_SUBGRAPH")
+    return next((Rejected(code, why) for code, why in _REFUSALS.items() if code in message), None)
 
 
 def _json(value: object) -> str:

@@ -15,31 +15,37 @@ from typing import Any
 
 from langgraph.pregel import _retry
 
-_SHORTEST_SLEEP_S = 0.01
+SHORTEST_SLEEP_S = 0.01
 
 
 class Clock:
-    """A task's own time."""
+    """A task's or a step's own time."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._waits = 0
+        self._waits: list[float] = []
+        self._longest_s = 0.0
         self._stopped_at = 0.0
         self._stops: list[tuple[float, float]] = []
 
     @contextlib.contextmanager
     def stopped(self) -> Iterator[None]:
         with self._lock:
-            if not self._waits:
-                self._stopped_at = time.monotonic()
-            self._waits += 1
+            self._waits.append(began := time.monotonic())
+            if len(self._waits) == 1:
+                self._stopped_at = began
         try:
             yield
         finally:
             with self._lock:
-                self._waits -= 1
+                self._waits.remove(began)
+                self._longest_s = max(self._longest_s, time.monotonic() - began)
                 if not self._waits:
                     self._stops.append((self._stopped_at, time.monotonic()))
+
+    def longest_wait(self) -> float:
+        with self._lock:
+            return max([self._longest_s, *(time.monotonic() - it for it in self._waits[:1])])
 
     def since(self, start: float) -> float:
         with self._lock:
@@ -54,7 +60,7 @@ _watched: ContextVar[Clock | None] = ContextVar("watched", default=None)
 
 async def _sleep_on_clock(clock: Clock, seconds: float, start: Callable[[], float]) -> None:
     while (left := seconds - clock.since(start())) > 0:
-        await asyncio.sleep(max(left, _SHORTEST_SLEEP_S))
+        await asyncio.sleep(max(left, SHORTEST_SLEEP_S))
 
 
 def watch_timeouts() -> None:

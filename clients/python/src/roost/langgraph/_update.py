@@ -5,7 +5,7 @@ parent of what was read. To a saver, both look like a branch that was made on pu
 hide whatever is newer. And a step saves its writes before its checkpoint, so they would count
 even if that were refused. So this wraps the two methods through which every update goes.
 
-Until its step ends, what a `Command` wrote is only among the checkpoint's pending writes, which
+Earlier releases kept what a `Command` wrote only among the checkpoint's pending writes, which
 LangGraph's update leaves out. So this also wraps the functions with which that loads its channels.
 """
 
@@ -17,12 +17,12 @@ from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
 from langchain_core.runnables import RunnableConfig
-from langgraph._internal._constants import INPUT, TASKS
+from langgraph._internal._constants import TASKS
 from langgraph.constants import END
 from langgraph.pregel import Pregel, main
-from langgraph.pregel._algo import PregelTaskWrites, apply_writes
 
 from .._hrana import Statement
+from ._earlier import apply_pending
 from ._run import run_of
 from ._writer import Writers
 
@@ -42,6 +42,8 @@ class Update:
     is_over: bool = False
     fields: Sequence[str] = ()
     """The channels in which it keeps what `Command`s wrote."""
+    keeps_results: bool = False
+    """It ends a stopped step with the results that it has, where any other drops them."""
     commands: list[tuple[str, Any]] = field(default_factory=list)
     """What those wrote, if it starts from the latest checkpoint, until its channels are loaded."""
 
@@ -70,12 +72,12 @@ def watch_updates() -> None:
 
     @functools.wraps(update)
     def watched(self: Any, config: RunnableConfig, supersteps: Any) -> Any:
-        with _updating(_kept_fields(self, supersteps)):
+        with _updating(self, supersteps):
             return update(self, config, supersteps)
 
     @functools.wraps(aupdate)
     async def awatched(self: Any, config: RunnableConfig, supersteps: Any) -> Any:
-        with _updating(_kept_fields(self, supersteps)):
+        with _updating(self, supersteps):
             return await aupdate(self, config, supersteps)
 
     Pregel.bulk_update_state = watched  # type: ignore[method-assign]
@@ -99,35 +101,24 @@ def _watch_loads(module: Any) -> None:
     module.channels_from_checkpoint, module.achannels_from_checkpoint = watched, awatched
 
 
-def _kept_fields(graph: Any, supersteps: Any) -> list[str]:
-    # LangGraph applies the writes when it clears the tasks. A copy is a branch from before them.
-    if supersteps and supersteps[0] and supersteps[0][0][1] in (END, "__copy__"):
-        return []
-    # The update, and not a `goto`, decides what runs next.
-    return [it for it in graph.channels if it != TASKS and it not in graph.trigger_to_nodes]
-
-
 def _with_commands(channels: Mapping[str, Any], checkpoint: Any, saver: Any) -> Mapping[str, Any]:
     update = _update.get()
     if update is None or not update.commands:
         return channels
     commands, update.commands, channels = update.commands, [], {**channels}
-    for name in update.fields:
-        if writes := [it for it in commands if it[0] == name]:
-            # Earlier releases stored writes that their channel refuses. An update is the way out.
-            with contextlib.suppress(Exception):
-                changed, task = (
-                    {name: channels[name].copy()},
-                    PregelTaskWrites((), INPUT, writes, []),
-                )
-                apply_writes(checkpoint, changed, [task], saver.get_next_version, {})
-                channels.update(changed)
+    kept = [it for it in commands if it[0] in update.fields]
+    apply_pending(checkpoint, channels, kept, saver.get_next_version)
     return channels
 
 
 @contextlib.contextmanager
-def _updating(fields: Sequence[str]) -> Iterator[None]:
-    update = Update(fields=fields)
+def _updating(graph: Any, supersteps: Any) -> Iterator[None]:
+    as_node = supersteps[0][0][1] if supersteps and supersteps[0] else None
+    update = Update(keeps_results=as_node == END)
+    # LangGraph applies the writes when it clears the tasks. A copy is a branch from before them.
+    if as_node not in (END, "__copy__"):
+        # The update, and not a `goto`, decides what runs next.
+        update.fields = [it for it in graph.channels if it not in (TASKS, *graph.trigger_to_nodes)]
     token = _update.set(update)
     try:
         yield

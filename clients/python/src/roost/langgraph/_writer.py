@@ -1,8 +1,8 @@
 """The one rule of a save: it applies only if the thread is as its writer last knew it. No I/O.
 
 Every save leaves a new stamp on the thread, and counts itself. A run or an update knows the stamp
-that it first read, and then that of its latest acknowledged save. Its saves go in parallel, so each
-accepts that very stamp, or a later one of its own.
+that it first read, and then that of its latest acknowledged save. Its subgraphs save in parallel,
+so each accepts that very stamp, or a later one of its own.
 
 Another writer leaves a stamp of its own, a deletion leaves none, and a restore or an import brings
 back an earlier one. So after any of those every save is refused, in whichever namespace.
@@ -42,10 +42,13 @@ class Writer:
                 is_own = (found.text or "").startswith(self._id)
                 self._is_overtaken |= not (is_own and found.saves > known_before.saves)
 
-    def guarded(self, statements: list[Statement]) -> list[Statement]:
-        """The last statement's row is for `note_saved`."""
+    def stop_if_overtaken(self) -> None:
         if self._is_overtaken:
             raise conflict()
+
+    def guarded(self, statements: list[Statement]) -> list[Statement]:
+        """The last statement's row is for `note_saved`."""
+        self.stop_if_overtaken()
         check = [] if self.known is None else [(sql.EXPECT_STAMP, [*self.known, self._id])]
         return [*check, *statements, (sql.PUT_STAMP, [self._id])]
 

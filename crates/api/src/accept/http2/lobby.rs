@@ -1,4 +1,4 @@
-//! Where requests wait with no tasks: for their bodies, or for places at their owners.
+//! Where requests wait with no tasks: for their bodies, or for their owners to call them.
 //!
 //! Only its body shows whether a request is a step of a transaction, which never waits. A client that
 //! is behind may send heads by the ten thousand first, and comes to the bodies only if those are read quickly.

@@ -10,9 +10,9 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use h2::{Reason, RecvStream};
 use http::request::Parts;
+use roost_memory::tuning::LOOK_AT_CLIENTS_EVERY;
 use roost_node::Ruling;
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
-use roost_protocol::scheduler::tuning::memory::LOOK_AT_CLIENTS_EVERY;
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::exchange::{Exchange, Responder};
@@ -45,7 +45,7 @@ pub trait Service: Send + Sync + 'static {
     /// For one that must wait although its body has come. It pays for the `bytes` that are kept of it.
     fn hold(candidate: &mut Self::Candidate, bytes: usize);
 
-    fn poll_place(candidate: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()>;
+    fn poll_call(candidate: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()>;
 
     fn receive(&self, head: Parts, candidate: Option<Self::Candidate>) -> Self::Request;
 
@@ -62,7 +62,7 @@ pub struct Requests<S: Service> {
     executor: Executor,
     /// Those whose bodies have yet to end. The connection pays for them.
     coming: Lobby<S::Candidate>,
-    /// Those that wait for places.
+    /// Those that wait to be called.
     held: Lobby<S::Candidate>,
     /// All that is left of surplus requests, with when each one's client is to be told.
     refused: VecDeque<(Instant, Responder)>,
@@ -100,7 +100,7 @@ impl<S: Service> Requests<S> {
             }),
             held: Lobby::new(|Waiting { candidate, responder, .. }, context| {
                 responder.poll_reset(context).is_ready()
-                    || S::poll_place(candidate, context).is_ready()
+                    || S::poll_call(candidate, context).is_ready()
             }),
             refused: VecDeque::new(),
             gets_trailers: false,

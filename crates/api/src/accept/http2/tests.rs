@@ -12,10 +12,10 @@ use h2::Reason;
 use http::request::Parts;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Either, Full, StreamBody};
+use roost_memory::tuning::{LOOK_AT_CLIENTS_EVERY, connections_bytes};
+use roost_memory::{Ledger, Use};
 use roost_node::Ruling;
-use roost_protocol::scheduler::memory::{Ledger, Use};
 use roost_protocol::scheduler::tuning::cpu::SURPLUS_HELD;
-use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, connections_bytes};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{sleep, timeout};
@@ -72,7 +72,7 @@ impl Service for Echo {
 
     fn hold(_: &mut Self::Candidate, _: usize) {}
 
-    fn poll_place(place: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()> {
+    fn poll_call(place: &mut Self::Candidate, context: &mut Context<'_>) -> Poll<()> {
         place.as_mut().map_or(Poll::Ready(()), |place| place.as_mut().poll(context))
     }
 

@@ -9,9 +9,9 @@ use roost_format::Tenant;
 use roost_hrana::socket::{
     ClientMessage, CloseCode, Farewell, Frame, MAX_MESSAGE_BYTES, Request, hello_answer,
 };
+use roost_memory::tuning::{LOOK_AT_CLIENTS_EVERY, UNPAID_REQUEST_BYTES};
+use roost_memory::{Cause, Charge, Use};
 use roost_node::Caller;
-use roost_protocol::scheduler::memory::{Cause, Charge, Use};
-use roost_protocol::scheduler::tuning::memory::{LOOK_AT_CLIENTS_EVERY, UNPAID_REQUEST_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};

@@ -29,6 +29,7 @@ use self::work::Work;
 use super::authorizer::Authorizer;
 use super::headers::IDEMPOTENCY_KEY;
 use crate::base::connections::{Connection, Upgrade};
+use crate::base::leasing;
 use crate::base::problem::Problem;
 use crate::base::reply::Reply;
 
@@ -43,7 +44,8 @@ pub async fn serve(
 ) {
     let Ok(stream) = upgrade.stream.await else { return };
     let wire = Wire::new(TokioIo::new(stream));
-    let work = Work::new(authorizer, upgrade.name, upgrade.read, connection.clone());
+    let work =
+        Work::new(authorizer, upgrade.name, upgrade.read, upgrade.leasing, connection.clone());
     Conversation::new(wire, work, connection).run(draining).await;
 }
 
@@ -73,8 +75,9 @@ pub fn accept(
     if chosen.is_none() && !offered.is_empty() {
         return Err(bad("offer the subprotocol hrana3, hrana2 or hrana1"));
     }
+    let leasing = leasing::in_headers(headers)?;
     let stream = head.extensions.remove().ok_or(bad("use HTTP/1.1"))?;
-    *connection.upgrade.lock() = Some(Upgrade { stream, name, read });
+    *connection.upgrade.lock() = Some(Upgrade { stream, name, read, leasing });
 
     let proof = STANDARD.encode(Sha1::new_with_prefix(key).chain_update(KEY_SUFFIX).finalize());
     let mut reply = Response::new(Either::Left(Full::default()));

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_format::{DatabaseName, Tenant};
 use roost_hrana::socket::{Call, MissedPong, Session, StreamId, has_unkept};
-use roost_node::{Account, Caller, Failure, ReadMode, Request, baton_holds_connection};
-use roost_protocol::scheduler::memory::Holder;
+use roost_memory::Holder;
+use roost_node::{
+    Account, Caller, Failure, Leasing, ReadMode, Request, baton_holds_connection, long_wait,
+};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -22,6 +24,7 @@ pub struct Work<'a> {
     authorizer: &'a Authorizer,
     name: DatabaseName,
     read: Option<ReadMode>,
+    leasing: Option<Box<Leasing>>,
     connection: Arc<Connection>,
     /// From the latest hello, once there has been one.
     pub token: Option<Option<String>>,
@@ -48,6 +51,7 @@ impl<'a> Work<'a> {
         authorizer: &'a Authorizer,
         name: DatabaseName,
         read: Option<ReadMode>,
+        leasing: Option<Box<Leasing>>,
         connection: Arc<Connection>,
     ) -> Self {
         let (session, echo, calls, holders, doubts) = Default::default();
@@ -55,6 +59,7 @@ impl<'a> Work<'a> {
             authorizer,
             name,
             read,
+            leasing,
             connection,
             token: None,
             session,
@@ -80,11 +85,16 @@ impl<'a> Work<'a> {
 
     /// Asked afresh for each call, since tokens expire and are revoked.
     pub fn caller(&self) -> Result<(Caller, Tenant), Problem> {
+        Ok(self.caller_and_mode()?.0)
+    }
+
+    fn caller_and_mode(&self) -> Result<((Caller, Tenant), Option<ReadMode>), Problem> {
         let node = &self.authorizer.node;
         let token = self.token.as_ref().and_then(Option::as_deref);
         let access = self.authorizer.guard.admit(token, self.connection.client())?;
         access.stands(node, Some(&self.name))?;
-        Ok(access.after_pauses(self.connection.pauses()).sql(&self.name)?)
+        let read = access.read_mode(self.read);
+        Ok((access.by(self.connection.tag(), self.connection.pauses()).sql(&self.name)?, read))
     }
 
     /// Fails if an operator has stopped a caller that was admitted.
@@ -112,10 +122,9 @@ impl<'a> Work<'a> {
             // Nothing that has happened since, such as a pause, keeps it from letting go.
             let holder =
                 holder.map(|(caller, tenant)| (Caller { admitted: None, ..caller }, tenant));
-            match holder.map_or_else(|| self.caller(), Ok) {
-                Ok((caller, tenant)) => {
-                    let (node, name, read) =
-                        (self.authorizer.node.clone(), self.name.clone(), self.read);
+            match holder.map_or_else(|| self.caller_and_mode(), |it| Ok((it, self.read))) {
+                Ok(((caller, tenant), read)) => {
+                    let (node, name) = (self.authorizer.node.clone(), self.name.clone());
                     let memory = self.memory_of(tenant.clone());
                     let request = Request {
                         name,
@@ -125,11 +134,12 @@ impl<'a> Work<'a> {
                         body,
                         idempotency_key: None,
                         read,
+                        leasing: self.leasing.clone(),
                     };
                     let echo = self.echo.clone();
                     let doubt = may_precede_close.then(CancellationToken::new);
                     self.doubts.extend(doubt.clone().map(|it| (stream, it.drop_guard())));
-                    self.calls.spawn(async move {
+                    self.calls.spawn(long_wait(async move {
                         let outcome = socket_call::run(&node, &memory, request, is_release).await;
                         let missed_pong = match doubt {
                             Some(doubt) if outcome.as_deref().is_ok_and(has_unkept) => {
@@ -138,7 +148,7 @@ impl<'a> Work<'a> {
                             _ => None,
                         };
                         Ended { stream, holder: (caller, tenant), outcome, missed_pong }
-                    });
+                    }));
                 }
                 Err(denied) => {
                     self.session.handle_outcome(stream, Err(denied.into_refusal()), |_| false);

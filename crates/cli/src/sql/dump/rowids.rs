@@ -1,22 +1,20 @@
-//! Refusing a dump whose search index no longer fits its rows.
+//! Refusing a dump that may have put an index out of step with its rows.
 //!
 //! A plain `.dump` numbers the rows of a table with no `INTEGER PRIMARY KEY` anew, but copies a search
-//! index as it is. A search would then find other rows than those that match. So an index that the dump has
-//! copied, and whose content has such rowids, is checked against that content. An R-tree and a `vec0` table
-//! count as search tables that name no content.
+//! table, an R-tree or a `vec0` table with the ids that it had. If the application joins the two by rowid,
+//! a query then finds other rows than those that match. A dump does not hold the application's queries, so
+//! one that has both kinds of table is refused, unless the index itself shows that it is not affected.
 
-mod unnamed;
+use std::collections::{BTreeMap, BTreeSet};
 
-use std::collections::BTreeSet;
-
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::Connection;
 
 use crate::error::{Error, Result};
 use crate::sql::split;
 
 /// The application's own tables. This SQLite has no `vec0`, and so does not know that module's inner tables.
 const TABLES: &str = "
-    SELECT name, wr FROM builtin.pragma_table_list AS list
+    SELECT name, type FROM builtin.pragma_table_list AS list
     WHERE schema = 'main' AND list.type = 'table' AND list.name NOT GLOB 'sqlite_*' AND NOT EXISTS (
         SELECT 1 FROM sqlite_schema AS module WHERE NOT rootpage AND sql LIKE '%using%vec0%'
         AND rtrim(list.name, '0123456789') IN (
@@ -30,64 +28,67 @@ const HAS_HIDDEN_ROWIDS: &str = "
 const VIRTUAL_TABLES: &str =
     "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND NOT rootpage";
 
-/// A table whose rows the dump has numbered from 1.
-struct Renumbered {
-    name: String,
-    rows: i64,
-}
+/// The inner tables that have rows only if their index has entries: FTS3's, FTS5's, an R-tree's and `vec0`'s.
+const ENTRIES: [&str; 5] = ["segdir", "idx", "content", "rowid", "rowids"];
 
 /// `statements` are the dump's, and have run on `sqlite`.
 pub fn check(sqlite: &Connection, statements: &[&str]) -> Result<()> {
-    match find_shifted(sqlite, statements).map_err(Error::failed)? {
-        None => Ok(()),
-        Some(name) => Err(Error::failed(format!(
-            "its search table {name} does not match its rows, which the dump may have renumbered. \
-            Import the database's file, or dump it with `.dump --preserve-rowids`. If {name} has a \
-            content table, and should index all of it, you can instead end the dump with: PRAGMA \
-            writable_schema = RESET; INSERT INTO {name}({name}) VALUES ('rebuild');"
-        ))),
-    }
+    let Some((index, table)) = find_pair(sqlite, statements).map_err(Error::failed)? else {
+        return Ok(());
+    };
+    Err(Error::failed(format!(
+        "the dump has renumbered the rows of {table}, which has no INTEGER PRIMARY KEY, and the \
+        search table or index {index} may refer to their old rowids. Import the database's file, or \
+        dump it with `.dump --preserve-rowids`. If nothing refers to the rowids of such a table, \
+        pass --allow-new-rowids"
+    )))
 }
 
-fn find_shifted(sqlite: &Connection, statements: &[&str]) -> rusqlite::Result<Option<String>> {
+/// An index that the dump has copied, and a table that it has renumbered to which that index may refer.
+fn find_pair(
+    sqlite: &Connection,
+    statements: &[&str],
+) -> rusqlite::Result<Option<(String, String)>> {
     // A dump makes its virtual tables by writing the schema, which must be read again.
     sqlite.execute_batch("PRAGMA writable_schema = RESET")?;
-    let mut tables = sqlite.prepare(VIRTUAL_TABLES)?;
-    let tables: Vec<(String, String)> =
-        tables.query_map([], |row| row.try_into())?.collect::<rusqlite::Result<_>>()?;
-    if tables.is_empty() {
+    let indexes = names_with(sqlite, VIRTUAL_TABLES)?;
+    if indexes.is_empty() {
         return Ok(None);
     }
     let filled =
         BTreeSet::from_iter(statements.iter().filter_map(|sql| filled_without_rowids(sql)));
-    let renumbered = renumbered(sqlite, &filled)?;
-    for (name, sql) in tables {
-        let is_copied = |suffix| filled.contains(&format!("{name}_{suffix}").to_ascii_lowercase());
-        let module = module_of(&sql).unwrap_or_default();
-        let is_shifted = match content_of(&sql).as_deref() {
-            _ if module.starts_with("rtree") => {
-                unnamed::are_ids_lost(sqlite, &format!("{name}_rowid"), &renumbered)?
-            }
-            // One that declares a key of its own is taken to go by that.
-            _ if module == "vec0" => {
-                !words(&sql).any(|it| it == "primary")
-                    && unnamed::are_ids_lost(sqlite, &format!("{name}_rowids"), &renumbered)?
-            }
-            _ if !is_copied("data") && !is_copied("segdir") => false,
-            None => unnamed::is_copy_shifted(sqlite, &name, &renumbered)?,
-            Some("") => unnamed::is_index_shifted(sqlite, &name, &renumbered)?,
+    let tables = names_with(sqlite, TABLES)?;
+    let renumbered = names_with(sqlite, &format!("{TABLES} AND {HAS_HIDDEN_ROWIDS}"))?;
+    let renumbered = Vec::from_iter(renumbered.into_keys().filter(|it| filled.contains(it)));
+    let Some(first) = renumbered.first() else { return Ok(None) };
+    for (name, create) in indexes {
+        let module = module_of(&create).unwrap_or_default();
+        // Some tools dump an R-tree's rows, with their ids, in place of its inner tables.
+        let is_copied = ENTRIES.iter().any(|inner| filled.contains(&format!("{name}_{inner}")))
+            || module.starts_with("rtree") && filled.contains(&name);
+        let content = content_of(&create).filter(|it| module.starts_with("fts") && !it.is_empty());
+        let is_unaffected = match &content {
+            None => module == "vec0" && has_text_key(&create),
             Some(content) => {
-                let key = option(&sql, "content_rowid").unwrap_or_else(|| "rowid".to_owned());
-                is_keyed_by(sqlite, content, &key, &renumbered)
-                    && differs(sqlite, &name, &sql)
-                        .unwrap_or_else(|| !has_same_ids(sqlite, &name, content, &key))
+                let is_by_rowid = option(&create, "content_rowid").is_none_or(|it| is_rowid(&it));
+                let keeps_its_ids = !is_by_rowid || !renumbered.contains(content);
+                tables.contains_key(content) && keeps_its_ids
+                    || matches_its_content(sqlite, &name, &module)
             }
         };
-        if is_shifted {
-            return Ok(Some(name));
+        if is_copied && !is_unaffected {
+            let table = content.filter(|it| renumbered.contains(it));
+            return Ok(Some((name, table.unwrap_or_else(|| first.clone()))));
         }
     }
     Ok(None)
+}
+
+/// The rows of a query for names, which are put in lower case, and for one more text about each.
+fn names_with(sqlite: &Connection, query: &str) -> rusqlite::Result<BTreeMap<String, String>> {
+    let mut query = sqlite.prepare(query)?;
+    let rows = query.query_map([], |row| row.try_into())?;
+    rows.map(|row| row.map(|(name, text): (String, _)| (name.to_ascii_lowercase(), text))).collect()
 }
 
 /// The table, in lower case, if the statement is an `INSERT` that names no rowid as `--preserve-rowids` does.
@@ -98,19 +99,6 @@ fn filled_without_rowids(sql: &str) -> Option<String> {
         ["insert", "into", table, ..] => Some((*table).to_owned()),
         _ => None,
     }
-}
-
-fn renumbered(sqlite: &Connection, filled: &BTreeSet<String>) -> rusqlite::Result<Vec<Renumbered>> {
-    let mut found = Vec::new();
-    let tables = format!("{TABLES} AND {HAS_HIDDEN_ROWIDS}");
-    for name in sqlite.prepare(&tables)?.query_map([], |row| row.get(0))? {
-        let name: String = name?;
-        if filled.contains(&name.to_ascii_lowercase()) {
-            let count = format!("SELECT count(*) FROM {}", quoted(&name));
-            found.push(Renumbered { rows: sqlite.query_row(&count, [], |row| row.get(0))?, name });
-        }
-    }
-    Ok(found)
 }
 
 fn module_of(create: &str) -> Option<String> {
@@ -128,57 +116,19 @@ fn option(create: &str, name: &str) -> Option<String> {
     Some(if value == "," || value == ")" { String::new() } else { value.clone() })
 }
 
-/// Whether the column `key` of a table or view may be the rowid of one of `tables`.
-fn is_keyed_by(sqlite: &Connection, content: &str, key: &str, tables: &[Renumbered]) -> bool {
-    const IS_VIEW: &str =
-        "SELECT 1 FROM sqlite_schema WHERE type = 'view' AND name = ? COLLATE NOCASE";
-    const OWNER: &str = "SELECT tbl_name FROM sqlite_schema WHERE rootpage = ?";
-    if sqlite.query_row(IS_VIEW, [content], |_| Ok(())).is_err() {
-        return is_rowid(key) && tables.iter().any(|it| it.name.eq_ignore_ascii_case(content));
-    }
-    // The compiled query names the root page of each table and index that it opens, through any views.
-    let reads_one = || -> rusqlite::Result<bool> {
-        let mut explain = sqlite.prepare(&format!("EXPLAIN SELECT * FROM {}", quoted(content)))?;
-        let mut program = explain.query([])?;
-        while let Some(step) = program.next()? {
-            if step.get_ref("opcode")?.as_str() == Ok("OpenRead") {
-                let root: i64 = step.get("p2")?;
-                let name: String = sqlite.query_row(OWNER, [root], |row| row.get(0))?;
-                if tables.iter().any(|it| it.name == name) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    };
-    reads_one().unwrap_or(true)
+/// A `vec0` table with such a key has no rowids.
+fn has_text_key(create: &str) -> bool {
+    Vec::from_iter(words(create)).windows(2).any(|it| it == ["text", "primary"])
 }
 
-/// Has the module compare its index with its content. `None` if it cannot, as when their columns' names differ.
-fn differs(sqlite: &Connection, name: &str, create: &str) -> Option<bool> {
+/// Has a search table compare its index with its content. A comparison that cannot run proves nothing.
+fn matches_its_content(sqlite: &Connection, name: &str, module: &str) -> bool {
     let name = quoted(name);
-    let check = match module_of(create).as_deref() {
-        Some("fts5") => format!("INSERT INTO {name}({name}, rank) VALUES ('integrity-check', 1)"),
+    let check = match module {
+        "fts5" => format!("INSERT INTO {name}({name}, rank) VALUES ('integrity-check', 1)"),
         _ => format!("INSERT INTO {name}({name}) VALUES ('integrity-check')"),
     };
-    match sqlite.execute(&check, []) {
-        Ok(_) => Some(false),
-        Err(error) => {
-            (error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)).then_some(true)
-        }
-    }
-}
-
-/// Whether a search table is known to have indexed just the keys that its content has now.
-fn has_same_ids(sqlite: &Connection, name: &str, content: &str, key: &str) -> bool {
-    let ids = format!("SELECT rowid FROM {}", quoted(&format!("{name}_docsize")));
-    let keys = format!("SELECT {} FROM {}", quoted(key), quoted(content));
-    holds(sqlite, &format!("NOT EXISTS ({ids} EXCEPT {keys}) AND NOT EXISTS ({keys} EXCEPT {ids})"))
-        == Ok(true)
-}
-
-fn holds(sqlite: &Connection, condition: &str) -> rusqlite::Result<bool> {
-    sqlite.query_row(&format!("SELECT {condition}"), [], |row| row.get(0))
+    sqlite.execute(&check, []).is_ok()
 }
 
 fn is_rowid(column: &str) -> bool {

@@ -15,12 +15,14 @@ use std::collections::BTreeSet;
 
 use roost_format::Evidence;
 use roost_hrana::ValueRef;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare, Use};
+use roost_memory::{Charge, Holder, OverShare, Use};
 
 use super::purge::{PurgeError, derived_tables, prepare};
+use crate::engine::Engine;
 use crate::import::rows;
+use crate::outside::{Offload, Spool};
+use crate::sql;
 use crate::vfs::{Connection, SqliteError};
-use crate::{Engine, Offload, Spool, sql};
 
 /// The notes on one index take at most so many pieces of memory, of this size.
 const MOST_PIECES: usize = 256;

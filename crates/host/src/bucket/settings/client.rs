@@ -5,23 +5,25 @@
 
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, Request, Response, StatusCode, Uri};
-use object_store::aws::{AmazonS3ConfigKey, AwsAuthorizer, AwsCredentialProvider};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::azure::{AzureAuthorizer, AzureConfigKey, AzureCredentialProvider};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use object_store::gcp::GcpCredentialProvider;
 use object_store::path::Path;
 use object_store::{ClientOptions, GetOptions, ObjectStore, PutOptions};
 
 use super::Known;
-use crate::bucket::client::{amazon, azure, google};
+use crate::bucket::client::{amazon, azure, google, region_of, sessions};
+use crate::bucket::express::{self, Sessions};
 use crate::bucket::location::{Cloud, Location};
+
+pub(super) const SOFT_DELETE: &str = "fields=softDeletePolicy";
 
 pub(super) struct Client {
     store: Box<dyn ObjectStore>,
-    prefix: String,
+    location: Location,
     signer: Signer,
 }
 
@@ -43,21 +45,27 @@ impl Client {
     pub fn new(location: &Location, endpoint: Option<&str>) -> object_store::Result<Self> {
         let (store, signer): (Box<dyn ObjectStore>, _) = match location.cloud {
             Cloud::Amazon => {
-                let builder = amazon(&location.bucket, endpoint)?.with_http_connector(TapConnector);
-                let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
-                let region = region.unwrap_or_else(|| "us-east-1".into());
-                let store = builder.build()?;
-                let credentials = store.credentials().clone();
+                let builder = amazon(&location.bucket, endpoint)?;
+                let region = region_of(&builder);
+                let credentials = builder.clone().build()?.credentials().clone();
+                let tap =
+                    TapConnector(sessions(&builder, credentials.clone(), Default::default())?);
+                let store = builder
+                    .with_credentials(credentials.clone())
+                    .with_http_connector(tap)
+                    .build()?;
                 (Box::new(store), Signer::Amazon { credentials, region })
             }
             Cloud::Google => {
-                let builder = google(&location.bucket, endpoint).with_http_connector(TapConnector);
+                let builder =
+                    google(&location.bucket, endpoint).with_http_connector(TapConnector(None));
                 let store = builder.build()?;
                 let credentials = store.credentials().clone();
                 (Box::new(store), Signer::Google { credentials })
             }
             Cloud::Azure => {
-                let builder = azure(&location.bucket, endpoint).with_http_connector(TapConnector);
+                let builder =
+                    azure(&location.bucket, endpoint).with_http_connector(TapConnector(None));
                 let account = builder.get_config_value(&AzureConfigKey::AccountName);
                 let store = builder.build()?;
                 let credentials = store.credentials().clone();
@@ -67,7 +75,7 @@ impl Client {
                 )
             }
         };
-        Ok(Self { store, prefix: location.prefix.clone(), signer })
+        Ok(Self { store, location: location.clone(), signer })
     }
 
     pub async fn write(&self, key: &str) -> Known<Reply> {
@@ -85,7 +93,16 @@ impl Client {
 
     /// `GET /BUCKET?query`. An error is worth another attempt, and an answer of any status is final.
     pub async fn ask_bucket(&self, model: &Reply, query: &str) -> Known<Response<String>> {
-        let request = Request::get(format!("{}?{query}", model.bucket_url));
+        let (bucket, url) = (&self.location.bucket, &model.bucket_url);
+        let url = match &self.signer {
+            Signer::Amazon { region, .. } => express::settings_url(url, bucket, region),
+            // Only its JSON API has this.
+            Signer::Google { .. } if query == SOFT_DELETE => {
+                format!("{}/storage/v1/b/{bucket}", url.rsplit_once('/').map_or(&**url, |it| it.0))
+            }
+            _ => url.clone(),
+        };
+        let request = Request::get(format!("{url}?{query}"));
         let mut request = request.body(HttpRequestBody::empty()).map_err(text)?;
         if model.was_signed {
             self.signer.sign(&mut request).await.map_err(text)?;
@@ -101,7 +118,7 @@ impl Client {
     }
 
     fn path(&self, key: &str) -> Known<Path> {
-        Path::parse(format!("{}{key}", self.prefix)).map_err(text)
+        Path::parse(format!("{}{key}", self.location.prefix)).map_err(text)
     }
 
     fn reply(&self, path: &Path, mut extensions: http::Extensions) -> Known<Reply> {
@@ -145,7 +162,7 @@ fn text(error: impl ToString) -> String {
 }
 
 #[derive(Debug)]
-struct TapConnector;
+struct TapConnector(Option<Sessions>);
 
 /// Puts a [`Tapped`] in each reply's extensions, which `object_store` hands on.
 #[derive(Debug)]
@@ -161,7 +178,7 @@ struct Tapped {
 
 impl HttpConnector for TapConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Tap(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Tap(express::connect(self.0.as_ref(), options)?)))
     }
 }
 

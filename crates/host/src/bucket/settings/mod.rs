@@ -18,7 +18,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
-use self::client::{Client, Reply};
+use self::client::{Client, Reply, SOFT_DELETE};
 pub use self::defaults::UnsafeDefault;
 use self::lifecycle::Lifecycle;
 pub use self::review::{Finding, Grade, Review};
@@ -66,7 +66,17 @@ impl Survey {
         let client = Client::new(location, endpoint).map_err(|error| error.to_string())?;
         let (sample, reply) = look(&client, &witness, attempts).await?;
         let settings = match location.cloud {
-            Cloud::Amazon | Cloud::Google => s3_settings(&client, &reply, attempts).await,
+            Cloud::Amazon if location.only_zone().is_some() => {
+                express_settings(&client, &reply, attempts).await
+            }
+            Cloud::Amazon => s3_settings(&client, &reply, attempts).await,
+            Cloud::Google => {
+                let (settings, soft_delete) = tokio::join!(
+                    s3_settings(&client, &reply, attempts),
+                    soft_delete(&client, &reply)
+                );
+                Settings { soft_delete, ..settings }
+            }
             Cloud::Azure => azure_settings(&client, &reply, &sample).await,
         };
         let unsafe_default =
@@ -107,6 +117,8 @@ async fn look(client: &Client, witness: &Witness, attempts: u32) -> Known<(Sampl
         Witness::New(_) => retry(attempts, || client.write(key)).await?.headers,
         Witness::Existing(_) => http::HeaderMap::new(),
     };
+    // R2 keeps no versions, and names one all the same in its reply to a write.
+    headers.remove("x-amz-version-id");
     let reply = retry(attempts, || client.read(key)).await?;
     headers.extend(reply.headers.clone());
     Ok((Sample { key: key.clone(), headers }, reply))
@@ -125,7 +137,23 @@ async fn s3_settings(client: &Client, reply: &Reply, attempts: u32) -> Settings 
         document::<Switch>(client, reply, "versioning", "VersioningConfiguration", FEW_ATTEMPTS),
         document::<Switch>(client, reply, "object-lock", "ObjectLockConfiguration", FEW_ATTEMPTS),
     );
-    Settings { lifecycle, versioning: versioning.map(is_on), object_lock: object_lock.map(is_on) }
+    let (versioning, object_lock) = (versioning.map(is_on), object_lock.map(is_on));
+    Settings { lifecycle, versioning, object_lock, soft_delete: Ok(false) }
+}
+
+/// A directory bucket can have neither versions nor locks.
+async fn express_settings(client: &Client, reply: &Reply, attempts: u32) -> Settings {
+    let lifecycle = document(client, reply, "lifecycle", "LifecycleConfiguration", attempts).await;
+    Settings { lifecycle, versioning: Ok(false), object_lock: Ok(false), soft_delete: Ok(false) }
+}
+
+async fn soft_delete(client: &Client, reply: &Reply) -> Known<bool> {
+    let answer = retry(FEW_ATTEMPTS, || client.ask_bucket(reply, SOFT_DELETE)).await?;
+    let bucket = serde_json::from_str::<serde_json::Value>(answer.body()).ok();
+    let bucket = bucket.filter(|it| answer.status() == StatusCode::OK && it.is_object());
+    let bucket = bucket.ok_or_else(|| format!("the store answers {}", answer.status()))?;
+    let kept_s = bucket["softDeletePolicy"]["retentionDurationSeconds"].as_str();
+    Ok(kept_s.is_some_and(|seconds| seconds != "0"))
 }
 
 async fn azure_settings(client: &Client, reply: &Reply, sample: &Sample) -> Settings {
@@ -146,6 +174,7 @@ async fn azure_settings(client: &Client, reply: &Reply, sample: &Sample) -> Sett
         // Azure names the version in every reply about a blob, if it keeps versions.
         versioning: Ok(sample.is_versioned()),
         object_lock,
+        soft_delete: Ok(false),
     }
 }
 

@@ -10,6 +10,8 @@ pub(super) struct Settings {
     pub lifecycle: Known<Lifecycle>,
     pub versioning: Known<bool>,
     pub object_lock: Known<bool>,
+    /// Google's, which is on by default. No other store is asked.
+    pub soft_delete: Known<bool>,
 }
 
 /// What the store said about one object.
@@ -150,12 +152,18 @@ fn unknown_rules(why: &str, samples: &[Sample], roots: &[&str]) -> Finding {
 fn versioning(settings: &Settings, samples: &[Sample], prefix: &str) -> Finding {
     let mut rules = settings.lifecycle.iter().flat_map(|lifecycle| &lifecycle.rules);
     match (&settings.versioning, samples.iter().any(Sample::is_versioned)) {
+        _ if settings.soft_delete == Ok(true) => Grade::Failed.because(
+            "soft delete is on, so every segment that a log overwrites is kept and billed for a week or more, as is deleted data. Turn it off: gcloud storage buckets update gs://NAME --clear-soft-delete",
+        ),
         (Ok(true), _) | (_, true) if rules.any(|rule| rule.clears_old_versions(prefix)) => {
             Grade::Warning.because("is on, so a day of everything that the fleet writes is billed")
         }
         (Ok(true), _) | (_, true) => Grade::Failed.because(
             "is on, and no rule is known to expire old versions after a day: the bucket would grow without end, and keep deleted data",
         ),
+        (_, false) if let Err(why) = &settings.soft_delete => Grade::Unknown.because(format!(
+            "soft delete could not be read: {why}. It is on by default, and would keep every segment for a week"
+        )),
         (Ok(false), false) => Grade::Ok.because("is off"),
         (Err(why), false) => {
             Grade::Unknown.because(format!("could not be read: {why}. No reply names a version"))
@@ -178,6 +186,8 @@ fn object_lock(settings: &Settings, samples: &[Sample]) -> Finding {
 impl Sample {
     fn expiry(&self) -> Option<Finding> {
         let when = self.any_of(&["x-amz-expiration", "x-goog-expiration", "x-ms-expiry-time"])?;
+        // S3 Express says this of every object.
+        (when != "NotImplemented").then_some(())?;
         let key = &self.key;
         Some(
             Grade::Failed
@@ -214,7 +224,12 @@ mod tests {
     fn review(rules: &str, versioning: bool, header: Option<(&'static str, &str)>) -> [Grade; 3] {
         let xml = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
         let lifecycle = Ok(quick_xml::de::from_str(&xml).unwrap());
-        let settings = Settings { lifecycle, versioning: Ok(versioning), object_lock: Ok(false) };
+        let settings = Settings {
+            lifecycle,
+            versioning: Ok(versioning),
+            object_lock: Ok(false),
+            soft_delete: Ok(false),
+        };
         let header = header.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
         let samples = [Sample { key: "probes/1".into(), headers: header.into_iter().collect() }];
         let review = Review::of(&settings, &samples, "roost/", &["log/"], |root| {
@@ -228,6 +243,7 @@ mod tests {
         use Grade::{Failed, Ok};
         for (header, grades) in [
             (("x-amz-expiration", "expiry-date=\"soon\""), [Failed, Ok, Ok]),
+            (("x-amz-expiration", "NotImplemented"), [Ok, Ok, Ok]),
             (("x-goog-expiration", "soon"), [Failed, Ok, Ok]),
             (("x-amz-version-id", "3"), [Ok, Failed, Ok]),
             (("x-amz-version-id", "null"), [Ok, Ok, Ok]),

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use roost_engine::shows_a_step;
-use roost_protocol::scheduler::memory::{Charge, Holder, OverShare};
-use roost_protocol::scheduler::tuning::memory::REQUEST_BYTES;
+use roost_engine::Course;
+use roost_memory::tuning::REQUEST_BYTES;
+use roost_memory::{Charge, Holder, OverShare};
 use tokio::sync::Notify;
 
 use crate::runtime::tasks::{Tasks, until};
@@ -17,7 +17,7 @@ pub(crate) struct Admission {
     emptied: Notify,
 }
 
-pub(crate) struct Ticket<'a> {
+pub(crate) struct Inside<'a> {
     admission: &'a Admission,
     pub memory: Charge,
 }
@@ -30,29 +30,37 @@ impl Admission {
         holder: &Holder,
         body_bytes: usize,
         beside_bytes: usize,
-    ) -> Result<Ticket<'_>, OverShare> {
-        self.admit_sql(tasks, holder, b"", body_bytes, beside_bytes).await
+    ) -> Result<Inside<'_>, OverShare> {
+        self.admit_sql(tasks, holder, Course::New, body_bytes, beside_bytes).await
     }
 
-    /// The same for a request whose `body` may show that it is a step of a transaction.
+    /// The same for a request that may be a step of a transaction.
     pub async fn admit_sql(
         &self,
         tasks: &Tasks,
         holder: &Holder,
-        body: &[u8],
+        course: Course,
         body_bytes: usize,
         beside_bytes: usize,
-    ) -> Result<Ticket<'_>, OverShare> {
-        let try_charge =
-            if shows_a_step(body) { Holder::try_charge_step } else { Holder::try_charge_arrival };
+    ) -> Result<Inside<'_>, OverShare> {
+        let try_charge = if course == Course::Step {
+            Holder::try_charge_step
+        } else {
+            Holder::try_charge_arrival
+        };
         let memory = match try_charge(holder, REQUEST_BYTES + body_bytes, beside_bytes) {
             Ok(memory) => memory,
             Err(refusal) => {
                 Box::pin(holder.wait_if_owed(refusal, |time| tasks.sleep(time))).await?
             }
         };
+        Ok(self.enter(memory))
+    }
+
+    /// For a request that has been granted its `memory` already.
+    pub fn enter(&self, memory: Charge) -> Inside<'_> {
         self.inside.fetch_add(1, Ordering::SeqCst);
-        Ok(Ticket { admission: self, memory })
+        Inside { admission: self, memory }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -66,7 +74,7 @@ impl Admission {
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Inside<'_> {
     fn drop(&mut self) {
         let was_last = self.admission.inside.fetch_sub(1, Ordering::SeqCst) == 1;
         if was_last && self.admission.is_closed() {

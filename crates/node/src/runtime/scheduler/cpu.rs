@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub(crate) struct Cpu {
     tasks: Tasks,
     meter: Arc<CpuMeter>,
     queue: Mutex<Queue>,
+    is_crowded: AtomicBool,
 }
 
 /// The right to run one slice. It must be used at once, or dropped.
@@ -36,12 +38,22 @@ pub(crate) struct Turn {
 
 impl Cpu {
     pub fn new(tasks: Tasks, meter: Arc<CpuMeter>, threads: usize) -> Arc<Self> {
-        Arc::new(Self { tasks, meter, queue: Mutex::new(CpuQueue::new(threads)) })
+        Arc::new(Self {
+            tasks,
+            meter,
+            queue: Mutex::new(CpuQueue::new(threads)),
+            is_crowded: false.into(),
+        })
     }
 
     /// Waits for a request's first turn, at that `end` of its account's line.
     pub async fn turn(self: &Arc<Self>, account: &Account, end: End) -> Turn {
-        match self.queue_unless_free(account, end) {
+        self.turn_of(account, account, end).await
+    }
+
+    /// The same, in the line of a `payer` that need not be its own account.
+    pub async fn turn_of(self: &Arc<Self>, payer: &Account, account: &Account, end: End) -> Turn {
+        match self.queue_unless_free(payer, account, end) {
             Some(queued) => queued.await.expect("a waiter is dropped only once it is gone"),
             None => Turn::default(),
         }
@@ -69,8 +81,19 @@ impl Cpu {
         }
     }
 
+    /// How many slices wait for their turns, and of how many tenants.
+    pub fn waiting(&self) -> (usize, usize) {
+        self.queue.lock().waiting()
+    }
+
+    /// See [`CpuQueue::is_crowded`].
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
     fn queue_unless_free(
         self: &Arc<Self>,
+        payer: &Account,
         account: &Account,
         end: End,
     ) -> Option<oneshot::Receiver<Turn>> {
@@ -79,7 +102,7 @@ impl Cpu {
         }
         let (expected, (handoff, queued)) = (self.meter.usual_slice(account), Handoff::new());
         let mut queue = self.queue.lock();
-        queue.push(account, end, expected, handoff);
+        queue.push(payer, end, expected, handoff);
         self.give_turns(queue);
         Some(queued)
     }
@@ -108,6 +131,7 @@ impl Cpu {
 
     fn give_turns(self: &Arc<Self>, mut queue: MutexGuard<'_, Queue>) {
         let due: Vec<_> = std::iter::from_fn(|| queue.next_turn()).collect();
+        self.is_crowded.store(queue.is_crowded(|| self.tasks.now()), Relaxed);
         drop(queue);
         for (handoff, time) in due {
             handoff.give(Turn { reserved: Some((self.clone(), time)) });
@@ -145,7 +169,7 @@ impl<W: Future> Future for InTurns<'_, W> {
         let this = self.project();
         let may_overdraw = || *this.was_blocked && this.cpu.queue.lock().allows_overdraft();
         if this.first.is_none() && this.queued.is_none() && !may_overdraw() {
-            let queued = this.cpu.queue_unless_free(this.account, End::Front);
+            let queued = this.cpu.queue_unless_free(this.account, this.account, End::Front);
             *this.queued = queued.map(|queued| (queued, this.cpu.tasks.now()));
         }
         let turn = match this.queued {

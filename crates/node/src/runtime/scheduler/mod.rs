@@ -1,20 +1,21 @@
-//! Where requests wait when there are more than can be run. `docs/scheduler.md` has the whole story.
+//! Where requests wait when there are more than can be run. See `docs/internals/scheduler.md`.
 //!
 //! The decisions are made by the state machines of [`roost_protocol::scheduler`], which this runs.
 //! At the owner, every slice of SQL takes its turn on the request threads ([`Cpu`]) or the offload
 //! threads ([`OffloadThreads`]). An account that has to wait long for those is held back at the node
-//! that took its request ([`Throttle`]). Slow requests that were dropped run again a few at a time ([`Reruns`]).
+//! that took its request ([`Hall`]), until its ticket is called ([`Queue`]). Slow requests that were dropped run again a few at a time ([`Reruns`]).
 
 mod admission;
 mod cpu;
+mod hall;
 mod handoff;
 mod lines;
 mod load;
 mod meter;
 mod offload;
+mod queue;
 mod reruns;
 mod semaphores;
-mod throttle;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,17 +24,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roost_protocol::scheduler::tuning::cpu::TARGET_WAIT;
 
-pub(crate) use self::admission::{Admission, Ticket};
+pub(crate) use self::admission::{Admission, Inside};
 use self::cpu::Cpu;
 pub(crate) use self::cpu::Turn;
+pub(crate) use self::hall::{Hall, Ticket};
 pub(crate) use self::lines::{Begun, Lines};
 pub(crate) use self::load::{CpuLoad, watch_load};
 pub(crate) use self::meter::{CpuMeter, CpuUsage};
 use self::offload::OffloadThreads;
+pub(crate) use self::queue::{NeedsTicket, Queue, Seat};
 use self::reruns::Reruns;
 pub(crate) use self::reruns::Run;
 pub(crate) use self::semaphores::{Permit, Semaphores};
-pub(crate) use self::throttle::{Place, Queued, Throttle};
 use super::tasks::Tasks;
 
 pub(crate) struct Scheduler {

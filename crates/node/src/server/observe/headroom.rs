@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use roost_memory::Use;
 use roost_protocol::headroom::{Budget, Estimate, Holdings, after_loss, after_restart};
-use roost_protocol::scheduler::memory::Use;
 use serde::Serialize;
 
 use super::history::Rates;

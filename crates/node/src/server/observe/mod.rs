@@ -10,7 +10,7 @@ pub use headroom::{Headroom, ZoneLoss};
 pub use history::Rates;
 pub(super) use history::{History, keep_history};
 pub(super) use survey::report;
-pub use survey::{Fleet, FleetNode, Load, Point, Survey, SurveyedNode, Takeover};
+pub use survey::{FailingTimers, Fleet, FleetNode, Load, Point, Survey, SurveyedNode, Takeover};
 pub use usage::{DatabaseUsage, Heaviest, TenantUsage, Used};
 pub(super) use usage::{LatestRanking, keep_ranking, report_usage};
 pub use vitals::{Levels, State};

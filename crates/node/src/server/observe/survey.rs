@@ -1,7 +1,7 @@
 //! The whole fleet, as one node finds it by asking the others. Nothing is sent unless somebody looks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +16,10 @@ use super::usage::Heaviest;
 use super::vitals::{Levels, State, VERSION};
 use crate::cluster::envelope;
 use crate::cluster::messages::{Message, Question};
-use crate::cluster::policy::quarantine::ListedCrash;
 use crate::cluster::roster::Peer;
+use crate::policy::quarantine::ListedCrash;
 use crate::server::{Node, Server};
+use crate::timeline::failing::FailingTimer;
 
 pub(super) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// A node's present rates are those of this many ticks.
@@ -26,6 +27,7 @@ const RECENT_TICKS: u32 = 3;
 /// By this long after a tick, every node that is well has counted it.
 const TICK_SETTLED: Duration = Duration::from_millis(300);
 const TAKEOVERS_SHOWN: usize = 100;
+const TIMERS_SHOWN: usize = 20;
 
 /// The fleet as one node sees it without asking.
 #[derive(Clone, Debug, Serialize)]
@@ -59,15 +61,46 @@ pub struct Survey {
     pub fleet: Fleet<SurveyedNode>,
     pub now_ms: u64,
     pub total: Rates,
-    /// `None` if a node did not answer, or is of an earlier build.
+    /// `None` if a node did not answer.
     pub headroom: Option<Headroom>,
     pub heaviest: Heaviest,
     /// Newest first.
     pub takeovers: Vec<Takeover>,
     /// Newest first.
     pub quarantine: Vec<ListedCrash>,
+    pub failing_timers: FailingTimers,
     /// Oldest first. It holds only the work of the nodes that answered.
     pub history: Vec<Point>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FailingTimers {
+    pub count: usize,
+    /// One for each of the databases whose timers have been handed out most often.
+    pub worst: Vec<FailingTimer>,
+}
+
+impl FailingTimers {
+    pub(super) fn of(server: &Server) -> Self {
+        let now_ms = server.tasks.wall_clock().as_millis() as u64;
+        let (count, worst) = server.service.backend.failing_timers.summary(now_ms, TIMERS_SHOWN);
+        Self { count, worst }
+    }
+
+    /// A database that has moved is listed by both of its owners for a while.
+    fn sum<'a>(nodes: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let mut count = nodes.clone().map(|it| it.count).sum();
+        let mut worst = Vec::from_iter(nodes.flat_map(|it| it.worst.iter().cloned()));
+        worst.sort_by_key(|it| Reverse((it.attempt, it.again_ms)));
+        let mut listed = BTreeSet::new();
+        worst.retain(|it| {
+            let is_new = listed.insert(it.db.clone());
+            count -= if is_new { 0 } else { it.count.min(count) };
+            is_new
+        });
+        worst.truncate(TIMERS_SHOWN);
+        Self { count, worst }
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -114,8 +147,9 @@ pub(crate) struct Report {
     /// Newest first, by age, so that it does not matter whose clock is wrong.
     ticks: Vec<(Duration, Tally)>,
     seals: Vec<(Member, SealNote)>,
-    #[serde(deserialize_with = "roost_format::appended")]
     holdings: Option<Holdings>,
+    #[serde(deserialize_with = "roost_format::appended")]
+    failing_timers: FailingTimers,
 }
 
 impl Report {
@@ -137,6 +171,7 @@ pub(in crate::server) fn report(server: &Server, question: Question) -> Report {
         ticks: server.history.last(span, server.tasks.now()),
         seals,
         holdings: None,
+        failing_timers: FailingTimers::of(server),
     };
     let holdings = holdings(server, &report.recent().rates(TICK * RECENT_TICKS));
     Report { holdings: Some(holdings), ..report }
@@ -181,6 +216,7 @@ impl Node {
             heaviest,
             takeovers: takeovers(seals),
             quarantine: server.policy.list_crashes(),
+            failing_timers: FailingTimers::sum(answered().map(|report| &report.failing_timers)),
             history: points(reports.iter().flatten(), now, history.min(KEPT)),
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use roost_format::{Rules, Unit};
+use roost_memory::Use;
 use roost_protocol::quarantine::Scope;
-use roost_protocol::scheduler::memory::Use;
 use serde::{Deserialize, Serialize};
 
 use super::usage;
@@ -151,6 +151,13 @@ fn gauges(server: &Server) -> Registry {
         &rules.map(|(kind, count)| (kind, count as f64)),
     );
     usage::register_gauges(server, &registry);
+    let (now_ms, timers) =
+        (server.tasks.wall_clock().as_millis(), &server.service.backend.failing_timers);
+    gauge(
+        "roost_timers_failing",
+        "Timers that this node has handed out three times or more, and that are still set.",
+        timers.summary(now_ms as u64, 0).0 as f64,
+    );
 
     let read_lease_age = levels.read_lease_age_ms.map_or(f64::NAN, |ms| ms as f64 / 1e3);
     gauge(

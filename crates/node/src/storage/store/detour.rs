@@ -123,7 +123,7 @@ impl Store {
         self.writes.take(cost.place, why.priority(), self.payer(why), 1).await;
         let (permit, progress) = (self.permit(why, cost.bytes).await, Progress::default());
         let write = self.write_once(why.runtime(), &key, &bytes, &when, progress.clone());
-        match self.attempt(permit, cost, &progress, write).await.ok()? {
+        match self.attempt(permit, cost, &progress, write).await.ok()?.0 {
             Written::Won(version) => Some(version),
             Written::Lost(_) => None,
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use roost_format::{
-    AtHome, DatabaseName, LayerRef, NewLayer, NewObject, ObjectRef, SectionRef, keys,
+    AtHome, DatabaseName, LayerRef, NewLayer, NewObject, ObjectRef, PartId, SectionRef, keys,
 };
 use roost_protocol::scheduler::Account;
 use roost_protocol::scheduler::bucket::Priority;
@@ -35,15 +35,28 @@ impl Store {
     /// What `check` makes of some bytes of a layer, once they pass it or are confirmed to be the bucket's.
     pub async fn read_layer<T>(
         &self,
-        mut why: Purpose<'_>,
+        why: Purpose<'_>,
         name: &DatabaseName,
         layer: impl AtHome,
         place: Range<u64>,
         check: impl Fn(&Bytes) -> Result<T, Damaged>,
     ) -> Result<T, Damaged> {
-        let ((home, layer), mut doubt) = (layer.at_home(name), self.doubt(why.again()));
+        let (home, object) = layer.at_home(name);
+        self.read_object(why, &keys::layer(&home, object.id), object, place, check).await
+    }
+
+    /// The same, for an object whose first part has this `key`.
+    pub async fn read_object<T>(
+        &self,
+        mut why: Purpose<'_>,
+        key: &str,
+        object: ObjectRef,
+        place: Range<u64>,
+        check: impl Fn(&Bytes) -> Result<T, Damaged>,
+    ) -> Result<T, Damaged> {
+        let mut doubt = self.doubt(why.again());
         loop {
-            let pieces = self.pieces(why, &home, layer, place.clone()).await?;
+            let pieces = self.pieces(why, key, object, place.clone()).await?;
             let damaged = match check(&joined(&pieces)) {
                 Ok(checked) => return Ok(checked),
                 Err(damaged) => damaged,
@@ -78,7 +91,7 @@ impl Store {
         place: Range<u64>,
     ) -> Result<Bytes, Damaged> {
         let (home, object) = layer.at_home(name);
-        Ok(joined(&self.pieces(why, &home, object, place).await?))
+        Ok(joined(&self.pieces(why, &keys::layer(&home, object.id), object, place).await?))
     }
 
     /// Waits for the token of a client's read, so that what to read can be decided when it is sent.
@@ -112,13 +125,14 @@ impl Store {
     async fn pieces(
         &self,
         mut why: Purpose<'_>,
-        name: &DatabaseName,
+        key: &str,
         layer: ObjectRef,
         place: Range<u64>,
     ) -> Result<Vec<Piece>, Damaged> {
         let again = why.again();
-        let read = |(part, within)| {
-            self.piece(std::mem::replace(&mut why, again), keys::part(name, part), within)
+        let read = |(part, within): (PartId, _)| {
+            let key = keys::numbered_part(key, part.number);
+            self.piece(std::mem::replace(&mut why, again), key, within)
         };
         try_join_all(layer.locate(place).map(read)).await
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use futures::future::{Either, join, select};
 use roost_format::keys::{self, Layout, Place, Shard};
-use roost_format::{Damage, Epoch, FleetRecord, Format};
+use roost_format::{Damage, Epoch, FleetRecord, Format, Incarnation};
 use tokio::sync::{OnceCell, SetOnce};
 
 use super::Store;
@@ -23,7 +23,7 @@ use crate::world::{
 type Answer<T> = BoxFuture<'static, Result<T, BucketError>>;
 
 /// What [`Store::read_fleet`] finds.
-pub(crate) struct FoundFleet {
+pub struct FoundFleet {
     pub record: FleetRecord,
     pub version: Version,
     /// The stored object names a layout that the keys do not have. `record` has the right one.
@@ -35,6 +35,7 @@ pub(super) struct LaidOut {
     /// It takes stored keys.
     pub raw: Arc<dyn Bucket>,
     unused_epoch: OnceCell<Epoch>,
+    incarnation: OnceCell<Option<Incarnation>>,
     /// See [`Store::settle_every_doubtful_key`].
     pub settles_every_key: AtomicBool,
     was_unused: AtomicBool,
@@ -49,6 +50,7 @@ impl LaidOut {
             raw,
             settles_every_key: AtomicBool::new(false),
             unused_epoch: OnceCell::new(),
+            incarnation: OnceCell::new(),
             was_unused: AtomicBool::new(false),
             told: SetOnce::new(),
             found: OnceCell::new(),
@@ -77,6 +79,10 @@ impl LaidOut {
 
     pub fn copy(&self, runtime: Runtime, from: &str, version: &Version, to: &str) -> Answer<bool> {
         self.raw.copy(runtime, &self.stored(from), version, &self.stored(to))
+    }
+
+    pub fn has_version(&self, runtime: Runtime, key: &str, version: &Version) -> Answer<bool> {
+        self.raw.has_version(runtime, &self.stored(key), version)
     }
 
     pub fn delete(&self, runtime: Runtime, keys: &[String]) -> Answer<()> {
@@ -131,6 +137,22 @@ impl Store {
             Epoch(listed.iter().filter_map(|key| keys::number_of(key)).max().unwrap_or(0))
         };
         *self.bucket.unused_epoch.get_or_init(|| Box::pin(find())).await
+    }
+
+    /// For a node that knows its fleet never to have been restored or adopted. It saves a read.
+    pub fn note_no_incarnation(&self) {
+        _ = self.bucket.incarnation.set(None);
+    }
+
+    /// It is fixed before any node's settings are, so a node must not ask sooner.
+    pub async fn incarnation(&self) -> Option<Incarnation> {
+        let find = async || {
+            let found = self.read(Purpose::Lease, keys::INCARNATION).await;
+            let report =
+                |it: &Damaged| self.report_damage(it, "the original's txids may come again");
+            Some(found.inspect_err(report).ok()??.0)
+        };
+        *self.bucket.incarnation.get_or_init(|| Box::pin(find())).await
     }
 
     /// Returns once `key` can be spelt.
@@ -200,6 +222,7 @@ impl Store {
         if record.layout == Layout::HashFirst {
             record.format = record.format.max(Format::V4);
         }
+        self.catalogue.note_format(record.format);
         Ok(Some(FoundFleet { was_corrected: record.layout != claimed, record, version }))
     }
 

@@ -19,7 +19,7 @@ use crate::runtime::purpose::Purpose;
 use crate::world::{Listed, Progress};
 
 /// What every store gives in one reply to a listing.
-pub(crate) const PAGE_KEYS: usize = 1000;
+pub const PAGE_KEYS: usize = 1000;
 /// How often a listing of many pages is looked at for progress.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -77,7 +77,8 @@ impl Store {
     /// What one request gives, which may be nothing, and the `after` of the next unless this is the end.
     ///
     /// The request runs on from one shard into the next, through keys of every kind. So a small bucket
-    /// takes one step, and not one for each shard.
+    /// takes one step, and not one for each shard. In a store that lists in no order that would go through
+    /// the whole bucket each time, so there a step is one whole directory.
     pub async fn list_step(
         &self,
         why: Purpose<'_>,
@@ -95,9 +96,15 @@ impl Store {
         after: Option<&str>,
     ) -> (Vec<String>, Option<String>) {
         let query = Query { why, layout, prefix, beginning: "", after, limit: PAGE_KEYS };
-        let Some(Directory { stored, place }) = query.directories().into_iter().next() else {
+        let mut directories = query.directories().into_iter();
+        let Some(Directory { stored, place }) = directories.next() else {
             return (Vec::new(), None);
         };
+        if !self.bucket.raw.lists_in_order() {
+            let whole = Query { limit: usize::MAX, ..query };
+            let listed = self.list_directory(whole, &Directory { stored, place }).await;
+            return (Listed::keys(listed), directories.next().map(|next| next.stored));
+        }
         let under = if layout.scatters(prefix) { "" } else { &stored };
         let after = layout.stored(after.unwrap_or_default()).max(stored.as_str().into());
         let after = Some(&*after).filter(|&after| after != under);
@@ -105,6 +112,22 @@ impl Store {
         let keys = page.iter().map(|stored| Layout::key_of(stored));
         let wanted = keys.filter(|(key, found)| *found == layout && key.starts_with(prefix));
         (wanted.map(|(key, _)| key.into_owned()).collect(), page.get(PAGE_KEYS - 1).cloned())
+    }
+
+    /// The next page of one shard's keys under a `root` that goes by name. It is short only at the shard's end.
+    pub async fn list_page_of_shard(
+        &self,
+        why: Purpose<'_>,
+        root: &str,
+        shard: Shard,
+        after: Option<&str>,
+    ) -> Vec<String> {
+        let (layout, start) = (self.layout().await, format!("{root}{}", shard.first_digits()));
+        let after = Some(after.unwrap_or(&start));
+        let query = Query { why, layout, prefix: root, beginning: "", after, limit: PAGE_KEYS };
+        let mut page = Listed::keys(self.list_directory(query, &query.directories()[0]).await);
+        page.truncate(page.partition_point(|key| Shard::of(key).is_none_or(|it| it <= shard)));
+        page
     }
 
     /// A second opinion on an object that a read did not find.

@@ -6,6 +6,7 @@ mod headway;
 mod layers;
 mod layout;
 mod listing;
+mod peek;
 mod queues;
 mod race;
 mod rationing;
@@ -20,6 +21,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::select;
 use parking_lot::Mutex;
 use roost_breaks::broken;
@@ -32,6 +34,7 @@ use roost_protocol::scheduler::tuning::bucket::{
     DELETE_BATCH_S, LEAST_DELETE_BATCH, MOST_IN_FLIGHT,
 };
 use roost_protocol::seal_progress::SealProgress;
+use roost_protocol::store_clock::Reading;
 
 pub(crate) use self::confirm::{Excerpt, Fingerprint, Witness};
 use self::detour::Detours;
@@ -39,13 +42,16 @@ pub(crate) use self::detour::{Carrier, Parcel};
 use self::headway::Headways;
 pub(crate) use self::layers::LayerWritten;
 use self::layout::LaidOut;
-pub(crate) use self::listing::PAGE_KEYS;
+pub use self::listing::PAGE_KEYS;
 use self::queues::{LinkQueue, Permit, RateQueue, Turn};
 use self::race::Races;
 use self::rationing::Rationing;
 use self::retry::Cost;
 use self::sprint::Overdue;
 pub(crate) use self::sprint::{Sprint, Sprinter, TimeLimit};
+use super::catalogue::Catalogue;
+use super::clock::StoreClock;
+use super::index::Index;
 use crate::config::Config;
 use crate::request::Damaged;
 use crate::runtime::metrics::{Metrics, Trip, Verb};
@@ -63,7 +69,7 @@ const COPY_TIME: Duration = Duration::from_secs(5);
 const DAMAGE_LOGGED_EVERY: Duration = Duration::from_millis(100);
 
 /// How a conditional write ended, once all doubt is gone.
-pub(crate) enum Written {
+pub enum Written {
     Won(Version),
     /// Something else is there now, and no copy of the write can land any more. One may have
     /// landed before and been replaced.
@@ -71,13 +77,16 @@ pub(crate) enum Written {
 }
 
 /// Every operation is tried until it has an answer. A caller that cannot wait drops it.
-pub(crate) struct Store {
+pub struct Store {
     bucket: LaidOut,
-    pub(super) tasks: Tasks,
+    pub(crate) tasks: Tasks,
+    pub(crate) clock: Arc<StoreClock>,
     pub writes: Arc<RateQueue>,
     pub reads: Arc<RateQueue>,
     in_flight: Arc<LinkQueue>,
     pub headways: Headways,
+    pub(crate) catalogue: Catalogue,
+    pub(crate) index: Index,
     /// For the requests that are no tenant's.
     own_account: Account,
     metrics: Arc<Metrics>,
@@ -110,10 +119,13 @@ impl Store {
                 Budget::of_reads(config.bucket_reads_per_s, tasks.now()),
                 tasks.clone(),
             ),
+            clock: Arc::new(StoreClock::new(tasks.clone())),
             tasks,
             metrics,
             in_flight: Arc::default(),
             headways: Headways::default(),
+            catalogue: Catalogue::new(config),
+            index: Index::new(config),
             own_account: Account::own(&"roost".parse().expect("a valid name")),
             overdue: Overdue::default(),
             seals: Mutex::default(),
@@ -285,7 +297,12 @@ impl Store {
         self.write_noting_copies(why, key, bytes, when).await.0
     }
 
-    /// The same, and also whether it was sent more than once. If so, a copy of a create may yet
+    /// Says that a write to `key` was no part of the usual load, so that the log need not slow down for more like it.
+    pub fn discount_write(&self, key: &str) {
+        self.writes.rate.lock().discount(self.place(key), 1);
+    }
+
+    /// As [`Self::write`], and also whether it was sent more than once. If so, a copy of a create may yet
     /// bring the object back after its deletion.
     pub async fn write_noting_copies(
         &self,
@@ -300,6 +317,7 @@ impl Store {
         let send = |progress| {
             copies.fetch_add(1, Ordering::Relaxed);
             self.resume_write(why.runtime(), key, (&bytes, &when), &was_refused, progress)
+                .map_ok(|(written, _)| written)
         };
         let detour = async {
             if cost.is_large_upload() && why.runtime() == Runtime::Requests {
@@ -319,17 +337,30 @@ impl Store {
     }
 
     /// One attempt at a slot of our own log, where later segments make up for a failure.
-    pub async fn write_segment(&self, key: &str, bytes: Bytes, when: Condition) -> Option<Written> {
+    ///
+    /// The first attempt at the slot `began` then. Its bytes may be the ones that landed, and bear their date.
+    pub async fn write_segment(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        when: Condition,
+        began: Instant,
+    ) -> Option<Written> {
         let cost = Cost::new(Trip::Segment, self.place(key), 1, bytes.len() as u64);
         self.writes.rate.lock().take_for_log(cost.place, self.tasks.now());
         let permit = self.permit(Purpose::Lease, cost.bytes).await;
         let progress = Progress::default();
         let write = self.write_once(Runtime::Log, key, &bytes, &when, progress.clone());
         let written = self.attempt(permit, cost, &progress, write).await;
-        written.map_err(|error| self.overdue.note_failed_segment(error)).ok()
+        let (written, date) =
+            written.map_err(|error| self.overdue.note_failed_segment(error)).ok()?;
+        let Written::Won(version) = &written else { return Some(written) };
+        let reply = date.map(|date| Reading { date: date.into(), began, ended: self.tasks.now() });
+        self.clock.check_reply(self, (key, version), reply).await.then_some(written)
     }
 
     /// A refusal may be caused by an earlier copy of our own, so the object is read to tell.
+    /// A write that has won comes with the store's date.
     async fn write_once(
         &self,
         runtime: Runtime,
@@ -337,7 +368,7 @@ impl Store {
         bytes: &Bytes,
         when: &Condition,
         progress: Progress,
-    ) -> Result<Written, BucketError> {
+    ) -> Result<(Written, Option<Duration>), BucketError> {
         self.resume_write(runtime, key, (bytes, when), &AtomicBool::new(false), progress).await
     }
 
@@ -350,22 +381,24 @@ impl Store {
         (bytes, when): (&Bytes, &Condition),
         was_refused: &AtomicBool,
         progress: Progress,
-    ) -> Result<Written, BucketError> {
+    ) -> Result<(Written, Option<Duration>), BucketError> {
         if !was_refused.swap(false, Ordering::Relaxed) {
             match self.bucket.put(runtime, key, bytes.clone(), when.clone()).await {
-                Put::Won(version) => return Ok(Written::Won(version)),
-                Put::TryAgain(_) if broken!(AConflictIsALoss) => return Ok(Written::Lost(None)),
+                Put::Won(version, date) => return Ok((Written::Won(version), date)),
+                Put::TryAgain(_) if broken!(AConflictIsALoss) => {
+                    return Ok((Written::Lost(None), None));
+                }
                 Put::TryAgain(error) | Put::Unknown(error) => return Err(error),
                 Put::Lost => {}
             }
         }
         let found = self.bucket.download(runtime, key, read_back(bytes), progress).await;
         match found.inspect_err(|_| was_refused.store(true, Ordering::Relaxed))? {
-            Some(found) if found.bytes == bytes => Ok(Written::Won(found.version)),
+            Some(found) if found.bytes == bytes => Ok((Written::Won(found.version), found.date)),
             found if when.holds_for(found.as_ref()) => {
                 Err(BucketError::Failed("refused, though the condition holds".into()))
             }
-            found => Ok(Written::Lost(found)),
+            found => Ok((Written::Lost(found), None)),
         }
     }
 

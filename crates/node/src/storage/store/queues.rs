@@ -10,8 +10,9 @@ use roost_format::keys::Place;
 use roost_protocol::scheduler::bucket::{Budget, Link, Next, Priority};
 use roost_protocol::scheduler::{Account, Waiter};
 
+use crate::runtime::metrics::Answer;
 use crate::runtime::tasks::Tasks;
-use crate::world::Runtime;
+use crate::world::{BucketError, Runtime};
 
 /// Timers are no finer than this.
 const TICK: Duration = Duration::from_millis(1);
@@ -26,7 +27,7 @@ impl<T> Waiter for Ticket<T> {
 }
 
 /// For the bucket's writes, or its reads.
-pub(crate) struct RateQueue {
+pub struct RateQueue {
     pub(super) rate: Mutex<Budget<Ticket<()>>>,
     /// Whether a task is giving out tokens. It changes only under the rate's lock.
     is_served: AtomicBool,
@@ -52,14 +53,33 @@ impl RateQueue {
         self.rate.lock().clients_waiting()
     }
 
+    pub fn has_tokens_to_spare(&self) -> bool {
+        self.rate.lock().has_tokens_to_spare(self.tasks.now())
+    }
+
     pub(super) fn take_on_credit(&self, place: Place, priority: Priority, requests: u64) {
         self.rate.lock().take_on_credit(place, priority, requests, self.tasks.now());
     }
 
-    pub(super) fn handle_throttled(&self, place: Place) {
-        self.rate.lock().handle_throttled(place, self.tasks.now());
-        // Those who waited behind that range's requests may be free to go.
-        self.joined.notify_one();
+    /// Has the rate follow how a request ended.
+    pub(super) fn note<T>(&self, place: Place, result: &Result<T, BucketError>) -> Answer {
+        match result {
+            Ok(_) => {
+                self.rate.lock().handle_answered(place, self.tasks.now());
+                Answer::Answered
+            }
+            Err(BucketError::KeyThrottled) => Answer::Throttled,
+            Err(BucketError::Throttled) => {
+                self.rate.lock().handle_throttled(place, self.tasks.now());
+                // Those who waited behind that range's requests may be free to go.
+                self.joined.notify_one();
+                Answer::Throttled
+            }
+            Err(error) => {
+                tracing::debug!(%error, "a bucket request failed");
+                Answer::Failed
+            }
+        }
     }
 
     pub(super) async fn take(

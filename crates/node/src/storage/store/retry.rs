@@ -308,21 +308,7 @@ impl Store {
             Err(BucketError::TimedOut) => {}
             Err(_) => it.failed_at = Some(self.tasks.now()),
         });
-        timing.answer = match &result {
-            Ok(_) => {
-                self.rate_of(cost).rate.lock().handle_answered(cost.place, self.tasks.now());
-                Answer::Answered
-            }
-            Err(BucketError::KeyThrottled) => Answer::Throttled,
-            Err(BucketError::Throttled) => {
-                self.rate_of(cost).handle_throttled(cost.place);
-                Answer::Throttled
-            }
-            Err(error) => {
-                tracing::debug!(%error, "a bucket request failed");
-                Answer::Failed
-            }
-        };
+        timing.answer = self.rate_of(cost).note(cost.place, &result);
         result
     }
 }
@@ -341,12 +327,17 @@ impl Drop for Timing<'_> {
         let Self { store, cost, progress, sent, answer } = *self;
         let took = store.tasks.now() - sent;
         store.metrics.count_trip(cost.trip, cost.requests, answer, took);
-        if matches!(answer, Answer::Answered | Answer::Abandoned) {
+        let is_typical = !matches!(cost.trip, Trip::For(Purpose::Ring, _));
+        if is_typical && matches!(answer, Answer::Answered | Answer::Abandoned) {
             let is_answered = matches!(answer, Answer::Answered);
             // A range may pass its object's end.
             let is_cut_short = is_answered && cost.is_read() && progress.bytes() < cost.bytes;
             let bytes = progress.bytes().max(if is_cut_short { 0 } else { cost.bytes });
-            store.in_flight.link.lock().handle_sample(bytes, took, is_answered);
+            let mut link = store.in_flight.link.lock();
+            link.handle_sample(bytes, took, is_answered);
+            if is_answered && cost.verb() == Verb::Put {
+                link.handle_uploaded(bytes, sent, sent + took);
+            }
         }
     }
 }
@@ -360,6 +351,7 @@ impl<'a> Cost<'a> {
         match self.trip {
             Trip::For(_, verb) => verb,
             Trip::Segment => Verb::Put,
+            Trip::Peek => Verb::Get,
         }
     }
 

@@ -5,14 +5,22 @@
 //!
 //! - With the hash first it is the order of the names. Every shard is listed, and the pages are merged.
 //! - With the kind first it is that of the keys. Hashes are even, so one page shows where the next ones will begin.
+//!
+//! Each round of listings is held against the [catalogue], so a record that the store has left out or lost is still named.
+//! A scan fails where it needs a part that is damaged, since it could then be short.
+
+use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use roost_format::DatabaseName;
 use roost_format::keys::{self, DATABASES, Layout, Shard};
+use rustc_hash::FxHashSet;
 
 use super::listing::just_before;
 use super::{PAGE_KEYS, Store};
+use crate::request::Damaged;
 use crate::runtime::purpose::Purpose;
+use crate::storage::catalogue;
 use crate::world::Listed;
 
 const MOST_AT_ONCE: usize = Shard::COUNT as usize;
@@ -53,28 +61,86 @@ impl Store {
 
 impl Scan<'_> {
     /// Up to [`PAGE_KEYS`] records, or `None` at the end. The caller expects to need `wanted` more in all.
-    pub async fn next(&mut self, wanted: usize) -> Option<Vec<(DatabaseName, Listed)>> {
+    pub async fn next(
+        &mut self,
+        wanted: usize,
+    ) -> Result<Option<Vec<(DatabaseName, Listed)>>, Damaged> {
         if self.unseen.len() > 0 {
             self.store.tasks.yield_now().await;
         } else {
-            let after = self.after.take()?;
-            let (listed, is_last) = match self.layout {
+            let Some(after) = self.after.take() else { return Ok(None) };
+            let (mut listed, is_last) = match self.layout {
                 Layout::HashFirst => self.list_every_shard(&after).await,
                 Layout::KindFirst => self.list_ahead(&after, wanted).await,
             };
             self.after = listed.last().filter(|_| !is_last).map(|it| tail(&it.key).to_owned());
+            if self.store.catalogue.exists() {
+                self.add_unlisted(&after, &mut listed).await?;
+            }
             self.unseen = listed.into_iter();
         }
         let parse = |listed: Listed| {
             let key = Layout::key_of(&listed.key).0.into_owned();
             Some((keys::name_of(&key)?, Listed { key, ..listed }))
         };
-        Some(self.unseen.by_ref().take(PAGE_KEYS).filter_map(parse).collect())
+        Ok(Some(self.unseen.by_ref().take(PAGE_KEYS).filter_map(parse).collect()))
     }
 
     /// Whether [`Self::next`] would ask the bucket.
     pub fn must_list(&self) -> bool {
         self.unseen.len() == 0 && self.after.is_some()
+    }
+
+    /// Adds the names that the catalogue has in the range of a round's keys, which began `after` this.
+    /// If they are too many, the round ends sooner.
+    async fn add_unlisted(&mut self, after: &str, listed: &mut Vec<Listed>) -> Result<(), Damaged> {
+        let Self { store, why, layout, beginning, .. } = *self;
+        let (end, known) =
+            (self.after.as_deref(), &FxHashSet::from_iter(listed.iter().map(|it| tail(&it.key))));
+        let past_all = format!("{beginning}{}", catalogue::ALL_NAMES.1);
+        let (names, parts) = match layout {
+            Layout::HashFirst => ((after, end.unwrap_or(&past_all)), (None, None)),
+            Layout::KindFirst => {
+                let part_of = |tail| Shard::of(&format!("{DATABASES}{tail}"));
+                ((beginning, past_all.as_str()), (part_of(after), end.and_then(part_of)))
+            }
+        };
+        let unlisted_in = |part| async move {
+            let mut unlisted = BTreeSet::new();
+            let see = |name: DatabaseName, _| {
+                if name.as_str().starts_with(beginning) {
+                    let key = layout.stored(&keys::database(&name)).into_owned();
+                    let place = tail(&key);
+                    if after < place && end.is_none_or(|end| place <= end) && !known.contains(place)
+                    {
+                        unlisted.insert(key);
+                    }
+                }
+                if unlisted.len() > PAGE_KEYS {
+                    unlisted.pop_last();
+                }
+            };
+            catalogue::visit(store, why, part, names, see).await.map(|()| unlisted)
+        };
+        let is_reached =
+            |&part: &Shard| parts.0 <= Some(part) && parts.1.is_none_or(|last| part <= last);
+        let unlisted = join_all(Shard::all().filter(is_reached).map(unlisted_in)).await;
+        let report =
+            |damaged: &Damaged| store.report_damage(damaged, "no listing can be known to be whole");
+        let unlisted = unlisted.into_iter().collect::<Result<Vec<_>, _>>().inspect_err(report)?;
+        let full =
+            unlisted.iter().filter(|keys| keys.len() == PAGE_KEYS).filter_map(BTreeSet::last);
+        if let Some(end) = full.map(|key| tail(key)).min() {
+            self.after = Some(end.to_owned());
+        }
+        if unlisted.iter().any(|keys| !keys.is_empty()) {
+            // Such a length says nothing, so the record will be read.
+            let unread = |key| Listed { key, size: 0, date: None, version: None };
+            listed.extend(unlisted.into_iter().flatten().map(unread));
+            listed.retain(|it| self.after.as_deref().is_none_or(|end| tail(&it.key) <= end));
+            listed.sort_by(|a, b| tail(&a.key).cmp(tail(&b.key)));
+        }
+        Ok(())
     }
 
     /// The next keys, and whether they are the last.

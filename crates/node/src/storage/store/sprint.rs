@@ -44,6 +44,9 @@ pub(crate) struct Sprint {
     expected: Option<Expected>,
     /// Whether [`SPRINT_REPEATS`] small requests follow it.
     is_repeated: bool,
+    /// The overdue request ended in an error, which no queue explains. A peer need not know.
+    #[serde(skip)]
+    pub has_failed: bool,
 }
 
 /// After how long one of a sprint's requests is overdue, for the node and for its peer alike.
@@ -113,6 +116,8 @@ pub(super) enum Expected {
     Intact,
     /// This part of an object that never changes is as a peer has read it.
     Part(Range<u64>, Fingerprint),
+    /// It is no read, but a listing. `aa27ec44` cannot decode this, and so does not race.
+    Listing,
 }
 
 impl Expected {
@@ -120,13 +125,19 @@ impl Expected {
         match self {
             Self::Intact => roost_format::is_intact(bytes) || bundle::check(bytes).is_ok(),
             Self::Part(_, peers) => *peers == Fingerprint::of(Some(bytes)),
+            Self::Listing => false,
         }
     }
 }
 
 impl Sprint {
     fn once(is_write: bool, key: &str, bytes: u64) -> Self {
-        Self { is_write, key: key.to_owned(), bytes, expected: None, is_repeated: false }
+        let key = key.to_owned();
+        Self { is_write, key, bytes, expected: None, is_repeated: false, has_failed: false }
+    }
+
+    fn after(self, error: Option<&BucketError>) -> Self {
+        Self { has_failed: matches!(error, Some(BucketError::Failed(_))), ..self }
     }
 
     fn of_write(key: &str, wait: Wait) -> Self {
@@ -146,6 +157,11 @@ impl Sprint {
         Self { is_repeated: true, ..Self::once(false, key, bytes) }
     }
 
+    /// Always of the members, since in some stores even the first key of a directory costs a listing of all.
+    fn of_listing() -> Self {
+        Self { expected: Some(Expected::Listing), ..Self::once(false, keys::FLEET, 0) }
+    }
+
     pub fn upload_bytes(&self) -> u64 {
         if self.is_write { self.bytes } else { 0 }
     }
@@ -158,7 +174,7 @@ impl Sprint {
     fn range(&self) -> Option<Range<u64>> {
         match &self.expected {
             None => Some(0..self.bytes),
-            Some(Expected::Intact) => None,
+            Some(Expected::Intact | Expected::Listing) => None,
             Some(Expected::Part(range, _)) => Some(range.clone()),
         }
     }
@@ -218,12 +234,13 @@ impl Overdue {
             _ if why == Purpose::Cleanup => None,
             Verb::Get => Some(Sprint::of_read(key, wait)),
             Verb::Put => Some(Sprint::of_write(key, wait)),
+            Verb::List if why != Purpose::Lease => Some(Sprint::of_listing()),
             Verb::List | Verb::Delete => None,
         };
         self.log((verb, key), wait, error, now);
         let entries = &mut *self.0.lock();
         entries.next_id += 1;
-        entries.requests.insert(entries.next_id, (verb, wait, sprint));
+        entries.requests.insert(entries.next_id, (verb, wait, sprint.map(|it| it.after(error))));
         Entry(self, entries.next_id)
     }
 
@@ -277,12 +294,24 @@ impl Store {
             let error = self.overdue.0.lock().segment_error.clone().filter(|_| wait.has_failed);
             self.overdue.log((Verb::Put, key), wait, error.as_ref(), self.tasks.now());
             let cut_sprint_landed = self.overdue.0.lock().cut_sprint_landed;
-            self.sized_for(wait, Sprint::of_write(key, wait), cut_sprint_landed)
+            self.sized_for(
+                wait,
+                Sprint::of_write(key, wait).after(error.as_ref()),
+                cut_sprint_landed,
+            )
         })
     }
 
     pub fn bytes_in_flight(&self) -> u64 {
         self.in_flight.link.lock().all_bytes_in_flight()
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.in_flight.link.lock().is_full()
+    }
+
+    pub fn last_write_on_time(&self) -> Instant {
+        self.in_flight.link.lock().last_on_time()
     }
 
     pub fn is_failing_to_delete(&self) -> bool {
@@ -379,7 +408,15 @@ impl Store {
         let Some(version) = self.some_version.get().filter(|_| sprint.is_valid()) else {
             return Err(BucketError::Failed("the sprint cannot be run".into()));
         };
+        let is_listing = matches!(sprint.expected, Some(Expected::Listing));
         let request = async {
+            if is_listing {
+                let (bucket, progress) = (&self.bucket.raw, Progress::default());
+                return bucket
+                    .list_objects(Runtime::Log, keys::MEMBERS, None, 1, progress)
+                    .await
+                    .map(|_| 0);
+            }
             if !sprint.is_write {
                 let read = self.bucket.download(
                     Runtime::Log,
@@ -403,11 +440,15 @@ impl Store {
                 .put(Runtime::Log, &key, vec![0; sprint.bytes as usize].into(), when)
                 .await
             {
-                Put::Lost | Put::Won(_) => Ok(sprint.bytes),
+                Put::Lost | Put::Won(..) => Ok(sprint.bytes),
                 Put::TryAgain(error) | Put::Unknown(error) => Err(error),
             }
         };
-        let verb = if sprint.is_write { Verb::Put } else { Verb::Get };
+        let verb = match () {
+            () if is_listing => Verb::List,
+            () if sprint.is_write => Verb::Put,
+            () => Verb::Get,
+        };
         // A read's range may be far larger than its object.
         let cost = Cost::new(
             Trip::For(Purpose::Lease, verb),

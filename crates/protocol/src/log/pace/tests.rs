@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::hedging::tests::Store;
 use crate::log::tests::record;
-use crate::log::{Log, RING, Step};
+use crate::log::{Log, RING, Step, Waited};
 use crate::scheduler::bucket::{Link, Priority};
 
 /// Of one request.
@@ -24,6 +24,9 @@ struct Run {
     burst: u8,
     /// The part of the clients that have waited for a wake.
     woken: f64,
+    /// The part that make one commit, which ends a transaction that has waited for a witness.
+    transactions: f64,
+    is_told_of_transactions: bool,
     is_beat_even: bool,
     commits: usize,
     commit_bytes: u64,
@@ -48,6 +51,8 @@ fn busy(store: Store) -> Run {
         commits_per_s: Some(200.0),
         burst: 1,
         woken: 0.0,
+        transactions: 0.0,
+        is_told_of_transactions: true,
         is_beat_even: false,
         commits: 40_000,
         commit_bytes: 8,
@@ -82,16 +87,23 @@ impl Run {
         while waits_ms.len() < self.commits {
             if arrival.take_if(|at| *at <= now).is_some() {
                 let is_woken = self.woken > 0.0 && self.store.uniform() < self.woken;
-                next_commits.insert((now, self.burst - 1, is_woken));
+                next_commits.insert(match is_woken {
+                    true => (now, self.burst - 1, Waited::Claim),
+                    _ if self.transactions > 0.0 && self.store.uniform() < self.transactions => {
+                        (now, 0, Waited::Witness)
+                    }
+                    _ => (now, self.burst - 1, Waited::Nothing),
+                });
                 let pause =
                     |per_s: f64| -(1.0 - self.store.uniform()).ln() * f64::from(self.burst) / per_s;
                 arrival = self.commits_per_s.map(pause).map(|s| now + Duration::from_secs_f64(s));
             }
-            while let Some(&(_, left, is_woken)) = next_commits.first().filter(|it| it.0 <= now) {
+            while let Some(&(_, left, waited)) = next_commits.first().filter(|it| it.0 <= now) {
                 next_commits.pop_first();
-                log.append(commit.clone(), (now, left, is_woken));
+                log.append(commit.clone(), (now, left, waited));
                 if !self.is_beat_even {
-                    log.handle_arrival(now, is_woken);
+                    let is_told = self.is_told_of_transactions || waited == Waited::Claim;
+                    log.handle_arrival(now, if is_told { waited } else { Waited::Nothing });
                 }
             }
             while let Some(&(_, slot, sent, bytes)) =
@@ -103,12 +115,14 @@ impl Run {
                 // A node makes small requests too.
                 link.handle_sample(0, now - sent - transfer_time(bytes), true);
                 log.set_link(link.state());
-                for (_, (appended, left, is_woken)) in log.handle_landed(slot, now) {
-                    waits_ms.push((now - appended).as_secs_f64() * 1e3);
-                    woken_ms.extend(waits_ms.last().copied().filter(|_| is_woken));
+                for (_, (appended, left, waited)) in log.handle_landed(slot, now) {
+                    let is_second = waited == Waited::Witness;
+                    let first_ms = if is_second { 80.0 + 75.0 * self.store.uniform() } else { 0.0 };
+                    waits_ms.push(first_ms + (now - appended).as_secs_f64() * 1e3);
+                    woken_ms.extend(waits_ms.last().copied().filter(|_| waited == Waited::Claim));
                     if left > 0 {
                         let again = Duration::from_secs_f64(0.003 + 0.007 * self.store.uniform());
-                        next_commits.insert((now + again, left - 1, false));
+                        next_commits.insert((now + again, left - 1, Waited::Nothing));
                     }
                     arrival = arrival.or(Some(now));
                 }
@@ -156,7 +170,7 @@ fn a_log_with_ten_thousand_commits_a_second_sends_sooner_and_copies_evenly() {
     let run = Run { commits_per_s: Some(10_000.0), commits: 300_000, ..busy(Store::CLOUD) };
     let it = Run { commit_bytes: 2_200, ..run }.play();
     assert!(it.p50_ms < 105.0 && it.p99_ms < 180.0 && it.sends < 5.0, "{it:?}");
-    assert!((105.0..126.0).contains(&it.writes_per_s), "{it:?}");
+    assert!((120.0..144.0).contains(&it.writes_per_s), "{it:?}");
 }
 
 #[test]
@@ -168,6 +182,16 @@ fn an_uneven_beat_speeds_up_bursts_and_wakes_for_the_same_writes() {
     assert!((20.9..21.05).contains(&it.writes_per_s));
     assert!(it.p50_ms < even.p50_ms - 2.0 && it.p99_ms < even.p99_ms + 1.0);
     assert!(it.woken_mean_ms < even.woken_mean_ms - 5.0);
+}
+
+#[test]
+fn a_beat_that_follows_transactions_lowers_the_p99_for_the_same_writes() {
+    let run = Run { commits_per_s: Some(570.0), commits: 600_000, ..busy(Store::CLOUD) };
+    let run = Run { burst: 3, woken: 0.025, transactions: 0.19, ..run.within(23.0) };
+    let (blind, it) = (Run { is_told_of_transactions: false, ..run }.play(), run.play());
+    println!("{blind:?}\n{it:?}");
+    assert!((22.9..23.05).contains(&it.writes_per_s));
+    assert!(it.p99_ms < blind.p99_ms - 2.0 && it.p50_ms < blind.p50_ms + 3.0);
 }
 
 #[test]

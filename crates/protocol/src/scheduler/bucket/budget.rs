@@ -32,7 +32,7 @@ pub struct Budget<T> {
     answers: BTreeMap<Place, Answers>,
     regrouped: Instant,
     arrivals: u64,
-    /// Where this node's last segment went.
+    /// Where this node's last segment or peek went.
     log: Place,
 }
 
@@ -107,6 +107,10 @@ impl<T: Waiter> Budget<T> {
         self.paying_for(place).for_each(|rate| rate.give_back(cost));
     }
 
+    pub fn discount(&mut self, place: Place, cost: u64) {
+        self.paying_for(place).for_each(|rate| rate.discount(cost));
+    }
+
     pub fn push(&mut self, place: Place, priority: Priority, payer: &Account, cost: u64, it: T) {
         self.arrivals += 1;
         let placed = Placed { place, arrival: self.arrivals, waiter: it };
@@ -166,6 +170,11 @@ impl<T: Waiter> Budget<T> {
     /// The log gives way only to those who wait for the same range as it does.
     pub fn segment_gap(&mut self, now: Instant) -> std::time::Duration {
         self.rate_at(self.log).segment_gap(now)
+    }
+
+    pub fn peek_gap(&mut self, now: Instant) -> Option<std::time::Duration> {
+        let mut gaps = self.paying_for(self.log).map(|rate| rate.peek_gap(now));
+        gaps.try_fold(std::time::Duration::ZERO, |longest, gap| Some(longest.max(gap?)))
     }
 
     pub fn clients_waiting(&self) -> usize {

@@ -13,6 +13,8 @@
 use std::time::Duration;
 
 use super::{Priority, first_cost};
+use crate::Instant;
+use crate::health::ALLOWED;
 use crate::scheduler::tuning::bucket::*;
 use crate::scheduler::{Account, FairQueue, Waiter};
 
@@ -24,6 +26,9 @@ pub struct Link<T> {
     /// A moving geometric mean, of one transfer among however many share the link. `None` until there
     /// has been a large one.
     bytes_per_s: Option<f64>,
+    /// The bytes of all uploads that have landed, fading with age, and when the last did.
+    uploaded: (f64, Instant),
+    last_on_time: Instant,
     /// In the whole fleet.
     seals: usize,
     queues: [[Queue<T>; SIZES.len()]; Priority::ALL.len()],
@@ -31,7 +36,10 @@ pub struct Link<T> {
 
 struct Queue<T> {
     waiters: FairQueue<T>,
+    /// As the window counts them.
     bytes_in_flight: u64,
+    /// At their true sizes.
+    backlog_bytes: u64,
 }
 
 /// What the log goes by.
@@ -56,11 +64,14 @@ impl Default for LinkState {
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
-        let queue = |_| Queue { waiters: FairQueue::default(), bytes_in_flight: 0 };
+        let queue =
+            |_| Queue { waiters: FairQueue::default(), bytes_in_flight: 0, backlog_bytes: 0 };
         Self {
             window_bytes: USUAL_WINDOW_BYTES,
             round_trip_s: FIRST_ROUND_TRIP_S,
             bytes_per_s: None,
+            uploaded: Default::default(),
+            last_on_time: Instant::default(),
             seals: 0,
             queues: Priority::ALL.map(|_| SIZES.map(queue)),
         }
@@ -96,8 +107,25 @@ impl<T> Link<T> {
     }
 
     pub fn leave(&mut self, priority: Priority, bytes: u64) {
-        let taken = &mut self.queue(priority, bytes).bytes_in_flight;
-        *taken = taken.checked_sub(in_flight(bytes)).expect("only what has entered leaves");
+        let queue = self.queue(priority, bytes);
+        let left = queue.bytes_in_flight.checked_sub(in_flight(bytes));
+        queue.bytes_in_flight = left.expect("only what has entered leaves");
+        queue.backlog_bytes -= bytes;
+    }
+
+    /// The bucket has answered a write of `bytes`.
+    pub fn handle_uploaded(&mut self, bytes: u64, sent: Instant, now: Instant) {
+        if now - sent < ALLOWED {
+            self.last_on_time = now;
+        }
+        let (sum, at) = self.uploaded;
+        let kept = (-(now - at).as_secs_f64() / UPLOADS_FADE_OVER_S).exp();
+        self.uploaded = (sum * kept + bytes as f64, now);
+    }
+
+    /// When a write last landed without having been overdue.
+    pub fn last_on_time(&self) -> Instant {
+        self.last_on_time
     }
 
     /// A request of `bytes` has been answered, or else given up, after this long.
@@ -150,9 +178,13 @@ impl<T> Link<T> {
             // A seal moves a commit twice and a copy once, so these take it as long.
             (tail_bytes, moved_in(2.0 * TAIL_TRANSFER_S))
         };
+        // A full link gives each transfer little, but a seal's many requests get what all of them do.
+        let all_moved_in = |s| (self.uploaded.0 / UPLOADS_FADE_OVER_S * s) as usize;
+        let tail_bytes = tail_bytes.max(all_moved_in(TAIL_UPLOADS_S).min(MOST_TAIL_BYTES));
         let round_trip = Duration::from_secs_f64(self.round_trip_s);
         let most_busy = if self.is_congested() { LEAST_TAIL_BYTES } else { MOST_BUSY_TAIL_BYTES };
-        let busy_tail_bytes = moved_in(BUSY_TAIL_TRANSFER_S).min(most_busy);
+        let busy_tail_bytes = (moved_in(BUSY_TAIL_TRANSFER_S).min(most_busy))
+            .max(all_moved_in(BUSY_TAIL_TRANSFER_S).min(MOST_BUSY_TAIL_BYTES));
         LinkState { round_trip, window_bytes, tail_bytes, busy_tail_bytes, tail_copy_bytes }
     }
 
@@ -160,6 +192,16 @@ impl<T> Link<T> {
     /// whereas a large transfer on a full link takes long to end and show its speed.
     pub fn is_congested(&self) -> bool {
         self.window_bytes < CONGESTED_WINDOW_BYTES
+    }
+
+    /// Whether requests are slow while this node's own bytes are in their way. A bucket that is slow for
+    /// a node with little to send does not count.
+    pub fn is_full(&self) -> bool {
+        let queues = || self.queues.iter().flatten();
+        let backlog_bytes: u64 = queues().map(|queue| queue.backlog_bytes).sum();
+        (self.is_congested() || self.round_trip_s > QUEUED_ROUND_TRIP_S)
+            && (backlog_bytes as f64 >= LEAST_WINDOW_BYTES
+                || queues().any(|queue| !queue.waiters.is_empty()))
     }
 
     /// Whether copies of clients' small reads would be in nobody's way. A failover sends hundreds of those
@@ -217,6 +259,7 @@ impl<T> Queue<T> {
         let fits = self.bytes_in_flight == 0 || (with_it as f64) < limit_bytes;
         if fits {
             self.bytes_in_flight = with_it;
+            self.backlog_bytes += bytes;
         }
         fits
     }

@@ -143,7 +143,7 @@ impl<T: Waiter> Rate<T> {
         self.take(priority, cost);
     }
 
-    /// For a segment, which keeps to [`Self::segment_gap`] and so need not ask.
+    /// For a segment or a peek, which keeps to its gap and so need not ask.
     pub fn take_for_log(&mut self, now: Instant) {
         self.advance(now);
         self.add_tokens(-1.0);
@@ -152,6 +152,11 @@ impl<T: Waiter> Rate<T> {
     /// For tokens that were taken to hold a place, when the work has paid for its own requests.
     pub fn give_back(&mut self, cost: u64) {
         self.add_tokens(cost as f64);
+        self.discount(cost);
+    }
+
+    /// For requests that say nothing of the usual load, so that the log does not leave room for more like them.
+    pub fn discount(&mut self, cost: u64) {
         self.others_per_s -= cost as f64 / LOG_YIELDS_OVER_S;
     }
 
@@ -248,6 +253,15 @@ impl<T: Waiter> Rate<T> {
             self.failover_gap_s = self.failover_gap_s.max(of_failover).max(of_restart);
         }
         Duration::from_secs_f64(self.failover_gap_s.max(1.0 / (self.share() * part)).min(slowest_s))
+    }
+
+    /// The least time between [peeks](crate::peeks). They have no reserve, since segments can stand in for them.
+    pub fn peek_gap(&mut self, now: Instant) -> Option<Duration> {
+        let has_spare = !self.is_throttled(now)
+            && self.waiting().next().is_none()
+            && self.tokens >= self.most_tokens() / 2.0;
+        let per_s = self.share() * PEEKS_FILL - self.others_per_s;
+        (has_spare && per_s >= 1.0).then(|| Duration::from_secs_f64(1.0 / per_s))
     }
 
     /// The requests in the queue that clients are waiting for.

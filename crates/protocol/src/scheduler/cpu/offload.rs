@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use roost_format::Tenant;
+
 use crate::Instant;
+use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
 use crate::scheduler::tuning::cpu::{
     OFFLOAD_THREADS, OFFLOAD_THREADS_PER_TENANT, OFFLOADED_SLICE_STUCK, SMALLEST_SLICE,
 };
-use crate::scheduler::{Account, Tenant};
 
 pub struct OffloadQueue<W> {
     backlog: Backlog<W>,
@@ -59,7 +61,7 @@ impl<W: Waiter> OffloadQueue<W> {
 
     fn next_within_its_share(&mut self) -> Option<(Account, W)> {
         loop {
-            let (account, slice) = self.backlog.pop(|_| End::Front)?;
+            let (account, slice) = self.backlog.pop()?;
             let unused = || Share { running: 0, held_back: VecDeque::new() };
             let share = self.tenants.entry(account.tenant.clone()).or_insert_with(unused);
             if share.running < OFFLOAD_THREADS_PER_TENANT.max(self.at_once) {

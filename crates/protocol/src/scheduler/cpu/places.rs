@@ -6,9 +6,11 @@
 
 use rustc_hash::FxHashMap;
 
+use roost_format::Tenant;
+
 use crate::Instant;
+use crate::scheduler::Account;
 use crate::scheduler::tuning::cpu::{DROPPED_MEMORY, TURN_KEPT};
-use crate::scheduler::{Account, Tenant};
 
 pub(super) struct Places {
     per_account: usize,

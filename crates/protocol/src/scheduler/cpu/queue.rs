@@ -11,9 +11,12 @@
 
 use std::time::Duration;
 
+use crate::Instant;
 use crate::scheduler::Account;
 use crate::scheduler::backlog::{Backlog, End, Waiter};
-use crate::scheduler::tuning::cpu::{BUDGET_PER_THREAD, BURST, SLICE, SMALLEST_SLICE};
+use crate::scheduler::tuning::cpu::{
+    BUDGET_PER_THREAD, BURST, CROWD, SLICE, SMALLEST_SLICE, TARGET_WAIT,
+};
 
 const _: () = assert!(SLICE.as_nanos() < BUDGET_PER_THREAD.as_nanos(), "or none would be sent");
 
@@ -24,6 +27,10 @@ pub struct CpuQueue<W> {
     committed: Duration,
     /// The part of that for which no refund is on its way.
     unclaimed: Duration,
+    /// Spent out of turn, since the last turn was given.
+    overdrawn: Duration,
+    /// When the backlog was last counted, and how many of that number have yet to be served.
+    lap: Option<(Instant, usize)>,
 }
 
 struct Slice<W> {
@@ -49,6 +56,8 @@ impl<W: Waiter> CpuQueue<W> {
             budget,
             committed: Duration::ZERO,
             unclaimed: Duration::ZERO,
+            overdrawn: Duration::ZERO,
+            lap: None,
         }
     }
 
@@ -57,11 +66,30 @@ impl<W: Waiter> CpuQueue<W> {
         self.backlog.is_empty() && self.committed < self.budget
     }
 
+    /// How many slices wait, and of how many tenants.
+    pub fn waiting(&self) -> (usize, usize) {
+        (self.backlog.len(), self.backlog.tenants())
+    }
+
+    /// Whether a [`CROWD`] waits, and its queue takes over [`TARGET_WAIT`] to turn over. Ask after any change.
+    pub fn is_crowded(&mut self, now: impl Fn() -> Instant) -> bool {
+        if self.backlog.tenants() < CROWD {
+            self.lap = None;
+            return false;
+        }
+        self.lap.take_if(|(_, turns_left)| *turns_left == 0);
+        let (began, _) = *self.lap.get_or_insert_with(|| (now(), self.backlog.len()));
+        now() - began > TARGET_WAIT
+    }
+
     /// If so, a request that has been waiting for something else may go on at once, and is charged
     /// afterwards. Writers hand their turn to each other, and a busy database would get little
     /// done if each had to queue while it held that.
+    ///
+    /// But a long line of them must let those that are queued have a turn.
     pub fn allows_overdraft(&self) -> bool {
         self.committed < 2 * self.budget
+            && (self.backlog.is_empty() || self.overdrawn < self.budget)
     }
 
     /// Work that has begun goes to the front of its account's line: it holds memory, and perhaps
@@ -76,9 +104,11 @@ impl<W: Waiter> CpuQueue<W> {
         if self.committed >= self.budget {
             return None;
         }
-        let (account, Slice { waiter, expected }) = self.backlog.pop(|_| End::Front)?;
+        let (account, Slice { waiter, expected }) = self.backlog.pop()?;
         self.backlog.charge(&account, expected);
         self.committed += expected;
+        self.overdrawn = Duration::ZERO;
+        self.lap = self.lap.map(|(began, turns_left)| (began, turns_left.saturating_sub(1)));
         Some((waiter, expected))
     }
 
@@ -94,6 +124,9 @@ impl<W: Waiter> CpuQueue<W> {
         self.backlog.charge(account, took.saturating_sub(reserved));
         self.committed = self.committed + took - reserved;
         self.unclaimed += took;
+        if reserved.is_zero() && !self.backlog.is_empty() {
+            self.overdrawn += took;
+        }
         (self.unclaimed >= SLICE).then(|| std::mem::take(&mut self.unclaimed))
     }
 

@@ -70,7 +70,7 @@ pub const LOG_RESERVE: f64 = 0.4;
 /// of wakes, which would wait for seconds, gets a third more.
 pub const LOG_RESERVE_IN_A_CROWD: f64 = 0.2;
 /// The log also takes what others leave of this part. The rest is kept for failovers.
-pub const STEADY_USE: f64 = 0.76;
+pub const STEADY_USE: f64 = 0.81;
 /// What others take is averaged over this long, so that their bursts do not show in commits.
 pub const LOG_YIELDS_OVER_S: f64 = 30.0;
 /// Commits give up a tenth of a second each, so that databases that are down come back seconds sooner.
@@ -80,6 +80,10 @@ pub const FAILOVER_GAP_S: f64 = 0.25;
 pub const LOG_RESERVE_IN_A_FAILOVER: f64 = 0.08;
 /// In a restart the gap grows further, to this part of the claims' wait. So it is short again for the last of them.
 pub const RESTART_GAP_OF_WAIT: f64 = 0.2;
+
+/// Peeks take what others leave of this part of a share of reads. It is more than the log's, since they stop
+/// as soon as the tokens run low.
+pub const PEEKS_FILL: f64 = 0.9;
 
 // Bytes in flight.
 
@@ -126,12 +130,18 @@ pub const ROUND_TRIP_SAMPLE_BYTES: u64 = 120_000;
 pub const ROUND_TRIP_STEP: f64 = 0.08;
 pub const FIRST_ROUND_TRIP_S: f64 = 0.3;
 pub const ROUND_TRIP_BOUNDS_S: (f64, f64) = (0.05, 2.5);
+/// About twice a cloud's. A queue that stands raises the estimate, and then closes the window no more.
+pub const QUEUED_ROUND_TRIP_S: f64 = 0.5;
 
 // The log's tail, which a seal must move.
 
 /// The tail may hold what one transfer moves in this long, and twice as much in hedged copies. A
 /// seal reads both and writes the first again, perhaps beside other seals.
 pub const TAIL_TRANSFER_S: f64 = 2.0;
+/// Or what all uploads together have lately moved in this long, if that is more.
+pub const TAIL_UPLOADS_S: f64 = 0.75;
+/// Longer than a commit stays in the tail, so that the limit does not follow each pack.
+pub const UPLOADS_FADE_OVER_S: f64 = 4.0;
 /// Small commits may fill this many times as much. They come too slowly to fill a link, and would
 /// otherwise wait for a pack whenever a failover does.
 pub const SMALL_COMMITS_TAIL: usize = 4;
@@ -141,7 +151,7 @@ pub const TAIL_ROOM_PARTS: usize = 4;
 pub const LEAST_TAIL_BYTES: usize = 4 << 20;
 /// A node with 500 commits a second has about a tenth of this.
 pub const MOST_TAIL_BYTES: usize = 64 << 20;
-/// On a fast link, small commits may go past that, to what one transfer moves in this long. A commit stays
+/// On a fast link, small commits may go past that, to what one transfer, or all uploads, move in this long. A commit stays
 /// in the tail for up to two seconds, so a log can take in as much as one transfer moves.
 pub const BUSY_TAIL_TRANSFER_S: f64 = 3.0;
 /// A node with 10,000 commits a second has about a sixth of this.

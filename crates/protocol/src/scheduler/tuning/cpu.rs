@@ -1,4 +1,4 @@
-//! The request threads, the offload threads, and the windows in front of them.
+//! The request threads, the offload threads, and the tickets in front of them.
 
 use std::time::Duration;
 
@@ -50,33 +50,28 @@ pub const DROPPED_MEMORY: Duration = Duration::from_secs(60);
 /// How long calls should wait at a busy owner: long enough that it never runs dry between two
 /// segments of its log. An account whose call waits longer is using more than its share.
 pub const TARGET_WAIT: Duration = Duration::from_millis(100);
-/// Retries aim lower, so that they give way. Replies leave an owner in batches, as its segments land,
-/// and at half of the usual target it runs dry between them.
-pub const RETRIES_TARGET_WAIT: Duration = Duration::from_millis(75);
-/// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, and a
-/// backlog that is older is served newest first, or each request would get its turn as its client left.
+/// Clients give an attempt a few seconds. So a call that has not begun by now is sent back, to wait at its door.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// A client that still waits after this long is patient: it is not one that gives an attempt a few seconds.
 pub const PATIENT_AFTER: Duration = Duration::from_secs(6);
-/// Their calls get one in so many of a window's places. No more are wasted if they all leave as their turns come.
-pub const PATIENT_PLACE_EVERY: u64 = 8;
-/// Enough to learn soon that the owner has caught up.
-pub const FIRST_WINDOW: f64 = 4.0;
-/// The fleet's windows for one lane of an owner shrink until they add up to this, or each has one place.
-pub const FEWEST_FROM_FLEET: f64 = 16.0;
-/// The most places that one short wait adds to a window whose owner has CPU to spare.
-pub const QUICK_GROWTH: f64 = 15.0;
 /// About what a call costs its owner, however little of that is SQL.
 pub const CHEAPEST_CALL: Duration = Duration::from_micros(200);
-/// The most places that one long wait takes from a window.
-pub const LARGEST_CUT: f64 = 2.0;
-/// A stall narrows the lanes once it turns away this many calls a second for each place of the smallest window.
-/// From the whole fleet that is about what an owner can run within [`TARGET_WAIT`] when the stall ends.
-pub const STALLED_PER_PLACE: f64 = 16.0;
-/// The most that the lane of retries waits between two calls, so that it learns soon when the owner has time.
-pub const LONGEST_REST: Duration = Duration::from_secs(3);
-/// A lane is narrowed once so many more of its calls have waited long than have not.
-pub const NARROWED_AFTER: u32 = 16;
+/// So many tenants are too many to name, and too many for equal shares to end a backlog in order.
+pub const CROWD: usize = 16;
+/// A tenant has turns for its tickets' age while it gets under one part in so many of the owner's time.
+pub const OLDEST_PART: i64 = 8;
+/// An owner may call so many tickets before it knows how quickly it runs them.
+pub const FEWEST_SEATS_PER_THREAD: usize = 8;
+/// A ticket is not called this near to when its client left the last time. It is about what a call takes at a busy owner.
+pub const LEAVING: Duration = Duration::from_millis(400);
+/// If every client left just as its turn came, one turn in five would still be wasted on the oldest.
+pub const NEWEST_PER_WASTED: usize = 4;
+/// Wakes of more tenants than this are more than a thread can finish within the round trips of one.
+pub const WAKES_PER_THREAD: usize = 256;
+/// Sleepers have one turn in so many while others wait too. A wake costs several times what a commit does.
+pub const WAKE_EVERY: u64 = 32;
+/// How many requests' first copies an owner remembers. It takes about 12 MB.
+pub const AGES_KEPT_PER_THREAD: usize = 200_000;
 /// A refusal is not sent before its request is about this old. A client that retries at once
 /// would otherwise multiply the load that got it refused. It must still come before that
 /// client's timeout.
@@ -84,19 +79,13 @@ pub const REFUSAL_DELAY: Duration = Duration::from_millis(1500);
 
 /// Clients that give up on this many requests a second waste a twentieth of a thread.
 pub const FLOOD_PER_THREAD_S: usize = 2_000;
-/// An overload, or a flood, is remembered for some rounds of its clients' attempts.
-pub const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
-/// The room that a node has in a flood, which it divides among the owners. So many requests keep a
-/// thread busy with the smallest commits, and waste little of it if their clients all give up.
-pub const HELD_PER_THREAD: usize = 1024;
-/// A retry finds room only while fewer are held. So many fill each place as it comes free.
-pub const RETRIES_HELD_PER_THREAD: usize = 32;
-/// How often a node tells its peers which requests it has left unanswered. That is several times in an attempt.
-pub const SHARE_UNANSWERED_EVERY: Duration = Duration::from_millis(250);
-/// In a large fleet it pauses this long for each peer instead, which bounds its messages a second.
-pub const SHARING_PAUSE_PER_PEER: Duration = Duration::from_millis(40);
-/// The most hashes in one such message, which is about 40 KB. Peers learn any others from the retries themselves.
-pub const SHARED_AT_ONCE: usize = 4096;
+/// A flood is remembered for some rounds of its clients' attempts.
+pub const FLOOD_MEMORY: Duration = Duration::from_secs(10);
+/// The room that a door has in a flood, which it divides among the owners. It is about 15 s of a thread's
+/// smallest commits. At other times it has four times as much.
+pub const HELD_PER_THREAD: usize = 65_536;
+/// In a flood one database has only this many more than all others together. So many keep it at work.
+pub const HELD_PER_DATABASE: usize = 256;
 /// How long HTTP/2's refusal of a surplus request is held back. Most clients give up before this is over,
 /// and so come back as seldom as they can be made to.
 pub const SURPLUS_HELD: Duration = Duration::from_secs(4);

@@ -132,7 +132,7 @@ impl Objects {
         };
         let found = self.0.get(Runtime::Log, key, None).await.unwrap();
         let when = found.map_or(Condition::Absent, |found| Condition::Matches(found.version));
-        assert!(matches!(self.0.put(Runtime::Log, key, bytes.into(), when).await, Put::Won(_)));
+        assert!(matches!(self.0.put(Runtime::Log, key, bytes.into(), when).await, Put::Won(..)));
     }
 
     /// Every key, with its bytes.

@@ -27,4 +27,19 @@ impl Fleet {
             ["ROOST_BUCKET", "ROOST_ENDPOINT"].map(|it| vault.setting(it).unwrap());
         self.roost(&["backup", "--to", &to, "--to-endpoint", &endpoint]).await
     }
+
+    /// Makes the backup here a fleet in which no node has run, as the backups of earlier releases are.
+    pub async fn restore_in_place(&self) {
+        self.roost(&["backup", "restore", "--to", &self.setting("ROOST_BUCKET").unwrap()])
+            .await
+            .ok();
+    }
+
+    /// One of the fleet's objects, as the latest generation of the backup in `bucket` has it.
+    pub async fn backed_up(&self, bucket: &str, key: &str) -> Option<Vec<u8>> {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("object");
+        self.roost(&["backup", "get", key, file.to_str().unwrap(), "--bucket", bucket]).await.ok();
+        std::fs::read(file).ok()
+    }
 }

@@ -25,8 +25,14 @@ pub fn execute(stream: i32, sql: &str) -> Value {
 
 impl Socket {
     pub async fn connect(node: SocketAddr, name: &str) -> Self {
+        Self::connect_with(node, name, &[]).await
+    }
+
+    pub async fn connect_with(node: SocketAddr, name: &str, headers: &[(&str, &str)]) -> Self {
         let request = ClientRequestBuilder::new(format!("ws://{node}/db/{name}/").parse().unwrap());
         let request = request.with_sub_protocol("hrana3-protobuf").with_sub_protocol("hrana3");
+        let request =
+            headers.iter().fold(request, |it, &(name, value)| it.with_header(name, value));
         let connection = TcpStream::connect(node).await.unwrap();
         let (wire, reply) = client_async(request, connection).await.unwrap();
         assert_eq!(reply.headers()["sec-websocket-protocol"], "hrana3");
@@ -35,12 +41,15 @@ impl Socket {
 
     /// Greeted, and with streams 0 and 1 open.
     pub async fn open(node: SocketAddr, name: &str) -> Self {
-        let mut socket = Self::connect(node, name).await;
-        assert_eq!(socket.hello(None).await["type"], "hello_ok");
+        Self::connect(node, name).await.greeted().await
+    }
+
+    pub async fn greeted(mut self) -> Self {
+        assert_eq!(self.hello(None).await["type"], "hello_ok");
         for stream in 0..2 {
-            socket.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
+            self.ask(json!({"type": "open_stream", "stream_id": stream})).await.unwrap();
         }
-        socket
+        self
     }
 
     pub async fn hello(&mut self, token: Option<&str>) -> Value {

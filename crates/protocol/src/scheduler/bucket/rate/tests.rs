@@ -84,8 +84,8 @@ fn a_large_fleet_keeps_under_the_limit_and_gives_the_rest_to_the_log() {
     let mut rate = rate_among(80);
     (0..1800).for_each(|n| _ = rate.try_take(Priority::Vital, 1, at(n * 100)));
     let segments_per_s = 1.0 / rate.segment_gap(at(180_000)).as_secs_f64();
-    assert!((22.0..24.0).contains(&segments_per_s), "{segments_per_s}");
-    assert_eq!(rate_among(8).segment_gap(at(0)).as_millis(), 3);
+    assert!((24.2..26.2).contains(&segments_per_s), "{segments_per_s}");
+    assert_eq!(rate_among(8).segment_gap(at(0)).as_millis(), 2);
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn the_first_nodes_of_a_restart_to_end_their_seals_use_the_writes_that_the_other
 fn the_log_gives_way_to_a_failover_for_as_long_as_its_claims_wait() {
     let mut rate = Rate { cautious_until: at(0), frugal_until: at(0), ..rate_among(80) };
     enqueue(&mut rate, Priority::Failover, 'c', 30);
-    assert_eq!(rate.segment_gap(at(0)).as_millis(), 30, "the bucket does not mind yet");
+    assert_eq!(rate.segment_gap(at(0)).as_millis(), 28, "the bucket does not mind yet");
     rate.handle_throttled(at(0));
     assert_eq!(rate.segment_gap(at(0)), Duration::from_millis(250));
     (0..1000).for_each(|ms| _ = let_go(&mut rate, ms));
@@ -204,4 +204,23 @@ fn throttling_shrinks_the_share_and_quiet_restores_it() {
     (0..30).for_each(|n| rate.handle_throttled(at(n * 100)));
     assert!(rate.share() < 50.0 && rate.is_throttled(at(3000)));
     assert!(!rate.is_throttled(at(12_000)) && rate.share() == 100.0);
+}
+
+#[test]
+fn peeks_take_what_others_leave_and_stop_for_claims_and_refusals() {
+    let mut rate = rate_among(50);
+    let per_s = |rate: &mut Rate<char>, ms| rate.peek_gap(at(ms)).map(|it| 1.0 / it.as_secs_f64());
+    assert_eq!(per_s(&mut rate, 10_000).map(f64::round), Some(63.0));
+    for ms in (10_000..300_000).step_by(50) {
+        assert!(rate.try_take(Priority::Client, 1, at(ms)));
+    }
+    assert_eq!(per_s(&mut rate, 300_000).map(f64::round), Some(43.0));
+
+    enqueue(&mut rate, Priority::Failover, 'c', 100);
+    assert_eq!(per_s(&mut rate, 300_000), None);
+    (300_000..300_600).for_each(|ms| drop(let_go(&mut rate, ms)));
+    assert_eq!((rate.clients_waiting(), per_s(&mut rate, 300_600)), (0, None));
+    assert!(per_s(&mut rate, 302_000).is_some());
+    rate.handle_throttled(at(302_000));
+    assert_eq!(per_s(&mut rate, 303_000), None);
 }

@@ -1,0 +1,133 @@
+// A `Command` that comes again after its step has ended.
+
+import { Command, interrupt, START, StateGraph } from "@langchain/langgraph";
+import { expect, test, vi } from "vitest";
+import { asker, type Log, newThread, State } from "./graphs.js";
+import { checkpointer } from "./shared-saver.js";
+
+type Thread = ReturnType<typeof newThread>;
+type Graph = Pick<ReturnType<ReturnType<typeof asker>["compile"]>, "getState" | "invoke">;
+
+const changed = { name: "Conflict", code: "THREAD_CHANGED" };
+const update = { log: ["note"] };
+
+/** Runs up to the question, and gives a function that makes its answer by id. */
+async function asked(graph: Graph, thread: Thread) {
+  await graph.invoke({}, thread);
+  const id = String((await graph.getState(thread)).tasks[0]?.interrupts[0]?.id);
+  return () => new Command({ resume: { [id]: "yes" }, update }) as never;
+}
+
+function askThen(next: () => Partial<Log> | Promise<Partial<Log>>) {
+  return asker()
+    .addNode("think", () => ({}))
+    .addNode("next", next)
+    .addEdge("ask", "think")
+    .addEdge("think", "next");
+}
+
+test("a plain answer that is sent again after a later step's error approves nothing more", async () => {
+  const [load, thread] = [
+    vi.fn(async () => {}).mockRejectedValueOnce(new Error("down")),
+    newThread(),
+  ];
+  const graph = askThen(() => load().then(() => ({ log: [interrupt("And this?")] }))).compile({
+    checkpointer,
+  });
+  const answer = () => graph.invoke(new Command({ resume: "yes", update }), thread);
+  await graph.invoke({}, thread);
+  await expect(answer()).rejects.toThrow("down");
+  expect(await answer()).toMatchObject({
+    log: ["note", "yes"],
+    __interrupt__: [{ value: "And this?" }],
+  });
+});
+
+test("but at a breakpoint the same plain answer is a new one", async () => {
+  const next = () => ({ log: [interrupt<string, string>("And this?")] });
+  const [graph, thread] = [
+    askThen(next).compile({ checkpointer, interruptBefore: ["next"] }),
+    newThread(),
+  ];
+  await graph.invoke({}, thread);
+  for (const _ of "12") await graph.invoke(new Command({ resume: "yes", update }), thread);
+  expect((await graph.getState(thread)).values.log).toEqual(["note", "yes", "note", "yes"]);
+});
+
+test.for(["before", "after", "in a subgraph"])(
+  "the copy of an answer by id passes no breakpoint: %s",
+  async (where) => {
+    const [danger, thread] = [vi.fn(() => ({})), newThread()];
+    const stops =
+      where === "after"
+        ? { interruptAfter: ["think" as const] }
+        : { interruptBefore: ["next" as const] };
+    const graph =
+      where === "in a subgraph"
+        ? new StateGraph(State)
+            .addNode("inner", askThen(danger).compile(stops))
+            .addEdge(START, "inner")
+            .compile({ checkpointer })
+        : askThen(danger).compile({ checkpointer, ...stops });
+    const answer = await asked(graph as Graph, thread);
+    const first = await graph.invoke(answer(), thread);
+    expect((await graph.invoke(answer(), thread)).log).toEqual(first.log);
+    expect(danger).not.toHaveBeenCalled();
+    await graph.invoke(null, thread);
+    expect(danger).toHaveBeenCalledOnce();
+  },
+);
+
+test("an answer that comes again with its checkpoint's id replays nothing", async () => {
+  const [pay, thread] = [vi.fn(), newThread()];
+  const graph = asker(pay).compile({ checkpointer });
+  const answer = await asked(graph, thread);
+  const { config } = await graph.getState(thread);
+  await graph.invoke(answer(), config);
+  await expect(graph.invoke(answer(), config)).rejects.toMatchObject(changed);
+  await expect(graph.invoke(new Command({ resume: "yes" }), config)).rejects.toMatchObject(changed);
+  expect(pay).toHaveBeenCalledOnce();
+});
+
+test("the update of an answer whose question a new message has replaced is refused", async () => {
+  const [graph, thread] = [asker().compile({ checkpointer }), newThread()];
+  const answer = await asked(graph, thread);
+  await graph.invoke({ log: ["never mind"] }, thread);
+  await expect(graph.invoke(answer(), thread)).rejects.toMatchObject(changed);
+  expect((await graph.getState(thread)).values.log).toEqual(["never mind"]);
+});
+
+test.for(["its first step", "a later step"])(
+  "an update with no answer counts once, after an error in %s",
+  async (where) => {
+    const [pay, thread] = [
+      vi.fn(async () => ({})).mockRejectedValue(new Error("down")),
+      newThread(),
+    ];
+    const graph = new StateGraph(State)
+      .addSequence({ plan: () => ({}), think: () => ({}), pay })
+      .addEdge(START, "plan")
+      .compile({ checkpointer, interruptBefore: [where === "a later step" ? "think" : "pay"] });
+    const send = () => graph.invoke(new Command({ update }), thread);
+    await graph.invoke({}, thread);
+    for (const _ of "12") await expect(send()).rejects.toThrow("down");
+    pay.mockResolvedValue({});
+    expect(await send()).toEqual({ log: ["note"] });
+    expect(await send()).toEqual({ log: ["note", "note"] });
+  },
+);
+
+test("an edit at a node's second question begins that node again", async () => {
+  const graph = new StateGraph(State)
+    .addSequence({ plan: () => ({}), ask: () => interrupt(1) && interrupt(2) && {} })
+    .addEdge(START, "plan")
+    .compile({ checkpointer });
+  const thread = newThread();
+  for (const input of [{}, new Command({ resume: "yes" })])
+    await graph.invoke(input as never, thread);
+  await graph.updateState(thread, update);
+  expect(await graph.invoke(null, thread)).toMatchObject({
+    ...update,
+    __interrupt__: [{ value: 1 }],
+  });
+});

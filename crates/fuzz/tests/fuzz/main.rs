@@ -1,9 +1,0 @@
-//! Every decoder, under damage and forgery. `ROOST_FUZZ_CASES` makes a run longer.
-
-mod formats;
-mod frames;
-mod hrana;
-mod objects;
-mod peers;
-mod socket;
-mod specimen;

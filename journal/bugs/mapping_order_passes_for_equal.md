@@ -1,0 +1,10 @@
+# mapping_order_passes_for_equal: a question or a call that changes only in the order of a mapping is taken for the same
+
+**Status:** open. **Kind:** wrong answer. **Found by** [an independent tester](../testers-of-the-whole.md#leads-with-no-script), as a lead.
+
+**How it shows.** A node asks about a mapping, or passes it to a task. When it is resumed the mapping has the same items in another order, and gets the first one's answer or result.
+That is wrong where the order matters, as when the answer is "the first".
+
+**Cause.** Both savers' digests leave the order out, as Python's equality does. To count it would refuse a sound program that fills a mapping as its parallel calls end.
+
+**Test.** `tests/repro/ids_and_errors_pass_for_equal.py` with `order`, and with `js` too, is expected to fail. The control adds a plain field that differs.
