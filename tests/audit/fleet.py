@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 import ctypes
+import itertools
 import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import tempfile
 import time
@@ -22,6 +22,8 @@ BUCKET_FLAGS = """--latency=cloud --stall-fraction=0.002 --lost-reply-fraction=0
 NODE_FLAGS = "--threads=2 --cache-mb=24 --disk-mb=32".split()
 PR_SET_PDEATHSIG = 1
 LAST_LINES = 20
+# Below those that the kernel gives to outgoing connections. Each fleet has addresses of its own.
+PORTS = itertools.count(9300)
 
 
 def die_with_parent():
@@ -51,9 +53,8 @@ def spawn(command, log, **options):
         )
 
 
-def free_ports(host, count):
-    with contextlib.ExitStack() as held:
-        return [held.enter_context(socket.create_server((host, 0))).getsockname()[1] for _ in range(count)]
+def new_ports(count: int) -> list[int]:
+    return list(itertools.islice(PORTS, count))
 
 
 async def until(condition, limit_s):
@@ -70,7 +71,7 @@ class Node:
 
     def __init__(self, fleet, index):
         self.fleet, self.name, self.host = fleet, f"n{index}", f"{fleet.subnet}.{index + 2}"
-        self.port, self.peer_port, self.proxy_port = free_ports(self.host, 3)
+        self.port, self.peer_port, self.proxy_port = new_ports(3)
         self.http = Http(self.host, self.port, bearer(fleet.admin))
         self.disk = fleet.data / self.name
         self.process = self.proxy = None
@@ -161,7 +162,7 @@ class Fleet:
         self.admin = self.token("--admin")
         self.nodes = [node(self, index) for index in range(size)]
         self.by_host = {node.host: node for node in self.nodes}
-        (self.bucket_port,) = free_ports(f"{self.subnet}.1", 1)
+        (self.bucket_port,) = new_ports(1)
         self.endpoint = f"http://{self.subnet}.1:{self.bucket_port}"
         self.bucket_http, self.bucket = Http(f"{self.subnet}.1", self.bucket_port), None
 

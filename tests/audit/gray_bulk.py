@@ -6,7 +6,7 @@ from urllib.parse import quote
 
 import layout
 from clients import Request, append, plain
-from fleet import free_ports
+from fleet import new_ports
 from gray_clients import DATABASES
 from gray_fleet import GrayNode
 from gray_scenes import SETTINGS, add
@@ -87,7 +87,7 @@ def beside_a_copy(at_the_same_address):
             if at_the_same_address:
                 await a.stop()
                 stranger.host, stranger.proxy_port, stranger.peer_port = a.host, a.proxy_port, a.peer_port
-                (stranger.port,) = free_ports(a.host, 1)
+                (stranger.port,) = new_ports(1)
                 stranger.http = Http(a.host, stranger.port, stranger.http.headers)
             await stranger.start()
             try:

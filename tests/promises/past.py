@@ -78,9 +78,9 @@ class Fleet(check.Fleet):
         self.restart_on_empty_disks()
         each(lambda db: export(self.client(), db, kind="final"), dbs, 10)
 
-    def verify(self, bucket: list[str]) -> None:
+    def verify(self, bucket: list[str], is_running: bool = False) -> None:
         output, code = self.roost("verify", *bucket)
-        self.run.note(kind="verify", output=output[-1000:], exit=code)
+        self.run.note(kind="verify", output=output[-1000:], exit=code, is_running=is_running)
 
     def play_the_past(self, seconds: int, retain_s: int, older: Path | None) -> None:
         run = self.run
@@ -102,7 +102,8 @@ class Fleet(check.Fleet):
         record = past_judge.Record([json.loads(line) for line in open(run.record)])
         made = sorted({*record.births, *record.commits})
         living = [db for db in made if db not in record.deaths]
-        each(lambda act: act(), [lambda: self.read_back(living), lambda: self.verify(self.bucket), lambda: self.verify(run.vault) or self.serve_the_backup(made)])
+        each(lambda act: act(), [lambda: self.read_back(living), lambda: self.verify(self.bucket, is_running=True), lambda: self.verify(run.vault) or self.serve_the_backup(made)])
+        self.restart_on_empty_disks(meanwhile=lambda: self.verify(self.bucket))
         refused = [e["to"] for e in record.kinds["fork"] if 400 <= e["status"] < 429]
         each(lambda db: ask(self.client(), "absent", db, "GET"), [*record.deaths, *refused], 8)
         self.delete_all(living)

@@ -154,7 +154,8 @@ def a_backup_can_be_served(r: Record) -> Cases:
 
 
 def no_node_ends_and_the_buckets_verify(r: Record) -> Cases:
-    yield from ((e["exit"] == 0, e) for e in r.kinds["verify"])
+    """Beside running nodes, `verify` may leave what keeps changing unchecked. With none, it must check everything."""
+    yield from ((e["exit"] == 0 or e["is_running"] and e["exit"] == 1 and "UNCHECKED" in e["output"], e) for e in r.kinds["verify"])
     yield from ((not e["by_itself"] and e["peak_mb"] <= e["limit_mb"], e) for e in r.kinds["process"])
 
 
@@ -182,7 +183,7 @@ CHECKS: dict[Callable[[Record], Cases], Callable[[Record], tuple[dict, dict]]] =
     the_deleted_and_the_refused_are_absent: lambda r: (r.kinds["absent"][0], {"status": 200}),
     the_deleted_leave_the_bucket: lambda r: (r.kinds["emptied"][0], {"left": ["a layer"]}),
     a_backup_can_be_served: lambda r: short_of_a_row(r.done("from_backup")[0]),
-    no_node_ends_and_the_buckets_verify: lambda r: (r.kinds["verify"][0], {"exit": 7}),
+    no_node_ends_and_the_buckets_verify: lambda r: (r.kinds["verify"][-1], {"exit": 1, "output": "UNCHECKED"}),
 }
 
 
@@ -196,11 +197,12 @@ def report(lines: list[dict]) -> bool:
         for e in list({(e["kind"], e.get("code")): e for e in reversed(broken)}.values())[:4]:
             print("   ", {name: f"{value!s:.300}" for name, value in e.items() if name not in ("sent", "stores", "queries", "who", "key", "timeout")})
         if broken or not cases:
+            print(f"FAILED {check.__name__}: {broken[0] if broken else 'not exercised'!s:.300}")
             is_well = False
             continue
         line, change = lie(r)
         if all(held for held, _ in check(Record([e | change if e is line else copy.copy(e) for e in lines]))):
-            print("    It missed its lie.")
+            print(f"FAILED {check.__name__}: it missed its lie")
             is_well = False
     for kind in ("write", "import", "restore", "fork", "delete", *EXPORTS, "from_backup"):
         waits = [e["t1"] - e["since"] for e in r.kinds[kind]]

@@ -49,7 +49,8 @@ if not CONTROL:
         store("DELETE", "/" + key)
     for key, body in copy.items():
         store("PUT", "/" + key, body)
-    assert roost("verify", "--bucket", "s3://repro/live", "--endpoint", STORE)[0] == 0
+    code, said = roost("verify", "--bucket", "s3://repro/live", "--endpoint", STORE)
+    assert code == 0, f"the copy of a stopped fleet does not verify: {said}"
 session(2, "INSERT INTO t VALUES ('second')")
 
 runs = [backup(), backup("--check-all"), roost("verify", "--bucket", "s3://repro/vault", "--endpoint", STORE)]

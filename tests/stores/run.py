@@ -6,15 +6,14 @@
 The command finds the store in ROOST_TEST_BUCKET and ROOST_TEST_ENDPOINT, with its credentials beside them.
 """
 
-import atexit
 import base64
 import contextlib
 import email.utils
 import hmac
+import itertools
 import os
 import secrets
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -25,16 +24,8 @@ import urllib.request
 HOST = "127.0.0.1"
 NAME = "roost"
 START_LIMIT_S = 120
-
-
-def reserved_ports(count):
-    """The kernel gives a bound port to nobody who asks for any, yet a server may listen on it by its number."""
-    sockets = [socket.socket() for _ in range(count)]
-    for each in sockets:
-        each.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        each.bind((HOST, 0))
-        atexit.register(each.close)
-    return [each.getsockname()[1] for each in sockets]
+# Below those of the other tests, and those that the kernel gives to whoever asks for any.
+PORTS = itertools.count(9200)
 
 
 @contextlib.contextmanager
@@ -74,7 +65,7 @@ def put_once_it_is_up(url, headers=None, body=b""):
 @contextlib.contextmanager
 def seaweedfs(program, directory):
     flags = [f"{part}.port{kind}" for part in ("master", "volume", "filer", "s3") for kind in ("", ".grpc")]
-    ports = dict(zip(flags, reserved_ports(len(flags))))
+    ports = {flag: next(PORTS) for flag in flags}
     command = [program, "server", "-s3", f"-ip={HOST}", f"-ip.bind={HOST}", f"-dir={directory}"]
     command += ["-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=32"]
     command += ["-volume.minFreeSpace=100MiB", "-s3.port.iceberg=0", "-s3.port.lance=0"]
@@ -92,7 +83,7 @@ def seaweedfs(program, directory):
 def azurite(program, directory):
     key = secrets.token_bytes(32)
     key_text = base64.b64encode(key).decode()
-    (port,) = reserved_ports(1)
+    port = next(PORTS)
     command = [program, f"--blobHost={HOST}", f"--blobPort={port}", "--inMemoryPersistence"]
     command += ["--disableTelemetry", "--silent", "--skipApiVersionCheck"]
     endpoint = f"http://{HOST}:{port}/{NAME}"
@@ -116,7 +107,7 @@ def azurite(program, directory):
 
 @contextlib.contextmanager
 def google(program, directory):
-    (port,) = reserved_ports(1)
+    port = next(PORTS)
     endpoint = f"http://{HOST}:{port}"
     with running([sys.executable, program, str(port)], directory, {}):
         put_once_it_is_up(f"{endpoint}/{NAME}/ready")
