@@ -141,6 +141,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [admin_key_shared_with_agent](admin_key_shared_with_agent.md) | wrong answer | An agent was given an admin's reply |
 | [admin_repeat_refused_in_deploy](admin_repeat_refused_in_deploy.md) | wrong answer | An admin's repeat was called a reuse of its key |
 | [adopted_spare_has_holes](adopted_spare_has_holes.md) | broken promise (D52) | An adopted copy trusts the original's spare rings |
+| [adoption_revives_cut_off_tokens](adoption_revives_cut_off_tokens.md) | security | An adopted copy forgot which tokens its original had cut off |
 | [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
 | [alter_column_breaks_foreign_key](alter_column_breaks_foreign_key.md) | wrong answer | `ALTER COLUMN` converted a key, and parted children from their parents |
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
@@ -259,6 +260,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [empty_temp_expires](empty_temp_expires.md) | broken promise (D17) | A stream with no TEMP object left was told that it had lost some |
 | [encrypted_compaction_revives_cleared](encrypted_compaction_revives_cleared.md) | lost data (an acknowledged removal) | The runner's summary brought back a cleared conversation |
 | [ended_off_blocks_cascades](ended_off_blocks_cascades.md) | other broken promise | A migration that failed once leaves cascades refused |
+| [endpoint_variable_stops_restore](endpoint_variable_stops_restore.md) | broken promise | `roost backup restore` could not run with `ROOST_ENDPOINT` set |
 | [epoch_goes_back](epoch_goes_back.md) | wrong answer | A database that was restored twice could get a lower epoch and txid |
 | [equal_command_is_dropped](equal_command_is_dropped.md) | lost data | A `Command` was dropped if an equal one had succeeded in its step |
 | [error_echo](error_echo.md) | security, crash | Unread errors that quoted their requests filled a node |
@@ -693,6 +695,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unfenced_owner](unfenced_owner.md) | lost data | A deleted database's old owner went on acknowledging writes |
 | [unfinished_bodies_collapse](unfinished_bodies_collapse.md) | availability, collapse under overload | A tenant that sent more large bodies than fit had next to none of them run |
 | [unfinished_heads](unfinished_heads.md) | security, crash | A stranger filled a node with HTTP/2 heads that never ended |
+| [unit_serves_plain_http](unit_serves_plain_http.md) | security | The systemd unit served plain HTTP before systemd 251 |
 | [unmarked_record](unmarked_record.md) | lost data | A first write was acknowledged before its creation marker had landed |
 | [unopenable_schema](unopenable_schema.md) | hang | A schema that took over 10 s to parse was committed, and no SQL could run there again |
 | [unsaved_subgraph_takes_later_yes](unsaved_subgraph_takes_later_yes.md) | wrong answer | A subgraph that begins afresh took the wrong answer, or dropped the right one |

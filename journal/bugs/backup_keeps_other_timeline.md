@@ -13,3 +13,6 @@
 **Cost.** The backup is listed too. A database that was checkpointed but not written is copied again. The first run of this release reads every record.
 
 **What was rejected.** Comparing stamps alone does nothing before format 4. Following the original backwards would destroy the only copy of commits if a record had been put back by accident.
+
+**Its script once failed in CI,** at the `verify` of the copy that it had put back. The script listed only the first 1,000 keys, and format 5's rings make about 1,100. So it left some of the later timeline's objects in place, and `verify` was right.
+With that listing, 1 run of 4 failed, with "replaced by an older copy". With the whole listing, none of 201 rounds of stopping, copying, putting back and verifying did. The script now prints what `verify` said.

@@ -226,8 +226,8 @@ impl DatabaseCopy {
     }
 }
 
-/// `backup/source`: where the fleet is that writes this backup.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// `backup/source`: where the fleet is that writes this backup. An adopted copy may have only its `tokens_from_s`.
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupSource {
     /// Its bucket and prefix, as a URL.
     pub location: String,

@@ -8,6 +8,7 @@ mod run;
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use clap::{ArgMatches, FromArgMatches, Subcommand};
 use indicatif::{HumanBytes, ProgressBar};
 use roost_format::keys;
 use roost_host::{CloudBucket, Location};
@@ -28,21 +29,25 @@ Examples:
   roost backup restore --bucket s3://vault/fleet --generation 12 --to s3://live/restored
   roost export agent-7 agent-7.sqlite --bucket s3://vault/fleet --generation 12";
 
+// It is not derived. Variables of the environment would then make a run's flags look half given beside a subcommand.
+pub enum Command {
+    Run(Run),
+    Other(Other),
+}
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true, after_help = EXAMPLES)]
-pub struct Command {
-    #[command(subcommand)]
-    other: Option<Other>,
+pub struct Run {
     #[command(flatten)]
-    original: Option<Place>,
+    original: Place,
     #[command(flatten)]
-    target: Option<Target>,
+    target: Target,
     #[command(flatten)]
     options: Args<run::Options>,
 }
 
 #[derive(clap::Subcommand)]
-enum Other {
+pub enum Other {
     /// Show a backup's generations
     List(Args<list::Args>),
     /// Make a fleet of one generation
@@ -68,18 +73,37 @@ struct Target {
     store_is_configured: bool,
 }
 
+impl clap::Args for Command {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        Run::augment_args(Other::augment_subcommands(command))
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        Self::augment_args(command)
+    }
+}
+
+impl FromArgMatches for Command {
+    fn from_arg_matches(matches: &ArgMatches) -> clap::error::Result<Self> {
+        match matches.subcommand() {
+            Some(_) => Other::from_arg_matches(matches).map(Self::Other),
+            None => Run::from_arg_matches(matches).map(Self::Run),
+        }
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> clap::error::Result<()> {
+        Self::from_arg_matches(matches).map(|parsed| *self = parsed)
+    }
+}
+
 impl Command {
     pub fn run(self) -> ExitCode {
-        match self.other {
-            Some(Other::List(args)) => args.run(list::run),
-            Some(Other::Restore(args)) => args.run(restore::run),
-            Some(Other::Get(args)) => args.run(get::run),
-            None => {
-                let places = self.original.zip(self.target);
-                let (from, target) = places.expect("both are required without a subcommand");
-                self.options
-                    .run(async |options, output| run::run(&from, &target, options, output).await)
-            }
+        match self {
+            Self::Other(Other::List(args)) => args.run(list::run),
+            Self::Other(Other::Restore(args)) => args.run(restore::run),
+            Self::Other(Other::Get(args)) => args.run(get::run),
+            Self::Run(Run { original, target, options }) => options
+                .run(async |options, output| run::run(&original, &target, options, output).await),
         }
     }
 }

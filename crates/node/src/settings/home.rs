@@ -9,9 +9,12 @@
 
 use bytes::Bytes;
 use futures::future::join;
-use roost_format::{EPOCH_LEAD, Epoch, Home, Incarnation, SettingsRecord, Stored, keys};
+use roost_format::{
+    BackupSource, EPOCH_LEAD, Epoch, Home, Incarnation, SettingsRecord, Stored, keys,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::restore::cutoff_to_bequeath;
 use super::secret::running_nodes;
 use super::{StaysOut, incarnation};
 use crate::config::Address;
@@ -106,6 +109,9 @@ pub(crate) async fn adopt(
     if !running.is_empty() {
         return Ok(Adoption::HeldUpBy(running));
     }
+    if !keeps_tokens {
+        inherit_cutoff(store, tasks).await?;
+    }
     // The settings get a new edition in any case, since nodes look for no incarnation in the first.
     let cut_off = |settings: &mut SettingsRecord| {
         if !keeps_tokens {
@@ -118,4 +124,26 @@ pub(crate) async fn adopt(
     let drawn = incarnation::draw(store, tasks, unused_epoch).await;
     while !read(store).await.record(store, address).await {}
     Ok(Adoption::Done(drawn))
+}
+
+/// The original's list of revocations may lack the tokens that it had cut off. So, as in a restore, its cut-off is
+/// kept as the least that this fleet's can be set back to.
+async fn inherit_cutoff(store: &Store, tasks: &Tasks) -> Result<(), Damaged> {
+    let tokens_from_s = cutoff_to_bequeath(store, tasks).await?;
+    loop {
+        let (source, version) = store.read::<BackupSource>(WHY, keys::BACKUP_SOURCE).await?.unzip();
+        let source = source.unwrap_or_default();
+        if source.tokens_from_s >= tokens_from_s {
+            return Ok(());
+        }
+        let bytes = BackupSource { tokens_from_s, ..source }.encode();
+        store
+            .write(
+                WHY,
+                keys::BACKUP_SOURCE,
+                bytes,
+                version.map_or(Condition::Absent, Condition::Matches),
+            )
+            .await;
+    }
 }
