@@ -30,11 +30,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [deleted_repeat_waits_20_s](deleted_repeat_waits_20_s.md) | needless wait | The repeat of a write to a deleted database waits 20 s for a frozen owner |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed in format 5) |
+| [doctor_probe_blocks_backup](doctor_probe_blocks_backup.md) | broken promise (D111) | `roost doctor` leaves objects behind if writes land late |
 | [edit_drops_dead_run](edit_drops_dead_run.md) | wrong answer | After an edit, a dead worker's run never came due |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed in format 5, but for a remnant) |
 | [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in format 5) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy (fixed in part) |
+| [failover_waits_for_dns](failover_waits_for_dns.md) | broken promise (P5) | A failover stops while names cannot be looked up |
 | [fence_outlasts_table_swap](fence_outlasts_table_swap.md) | wrong answer | A timer's fence holds after the timer was set again in a table with another name |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) (fixed in part) |
@@ -55,6 +57,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
 | [large_writes_hang_on_a_slow_bucket](large_writes_hang_on_a_slow_bucket.md) | broken promise (P5) | On a slow bucket, a node whose large writes hang is replaced too late |
 | [large_migration_refused](large_migration_refused.md) | needless refusal | A migration cannot rewrite a table of over 64 MiB |
+| [last_drain_drops_requests](last_drain_drops_requests.md) | broken promise (D44, N8) | When all nodes stop, the writes that they had taken get no reply |
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed, but for a remnant) |
 | [last_wake_is_forgotten](last_wake_is_forgotten.md) | lost data | A record that was set back soon after its node's death was believed (fixed in part) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) (fixed in part) |
@@ -62,9 +65,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) (fixed in part) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
 | [lost_record_takes_the_key](lost_record_takes_the_key.md) | broken promise | The loss of a record puts the database's other objects out of reach (open; it needs a new format) |
+| [lost_replies_stop_checkpoints](lost_replies_stop_checkpoints.md) | hang | After minutes of lost replies, checkpoints stay stopped |
 | [many_threads_outgrow_node](many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | Large commits take a small node with many threads past `--memory-mb` |
 | [mapping_order_passes_for_equal](mapping_order_passes_for_equal.md) | wrong answer | A question or a call that changes only in the order of a mapping is taken for the same |
 | [marks_missed](marks_missed.md) | a missed mark of speed | Two workloads miss their marks of 4 s |
+| [mikroorm_cannot_update](mikroorm_cannot_update.md) | needless refusal | MikroORM can insert, but not update |
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) (fixed in part) |
@@ -79,10 +84,12 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [past_state_outgrows_node](past_state_outgrows_node.md) | broken promise (D68) | Reading an earlier state took a node far past its memory (fixed in part) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) (fixed in part) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) (fixed in part) |
+| [quiet_node_loses_transaction](quiet_node_loses_transaction.md) | broken promise (N51, D16) | A step through a node that has been quiet loses its transaction |
 | [quota_charge_too_high](quota_charge_too_high.md) | false refusal | A fault could leave a tenant charged for storage that it had freed (fixed; open for about 40 s after an import that runs out of time at the last moment, or fails beside another transfer) (fixed in part) |
 | [rebalance_into_a_queue](rebalance_into_a_queue.md) | one tenant harms another | A rebalance moved busy databases into the bucket's queues (fixed in part) |
 | [recovery_needs_cpu](recovery_needs_cpu.md) | broken promise (P5) | A fleet with little CPU to spare is late to work off a fault's backlog |
 | [refill_from_another_task](refill_from_another_task.md) | lost data | A wrapper that works in tasks of its own let the SDK clear a session and refill it (guarded) |
+| [refusal_keeps_name_from_creation](refusal_keeps_name_from_creation.md) | broken promise (D33) | After a refused fork, a read does not create its target |
 | [repair_destroys_sound_fork](repair_destroys_sound_fork.md) | lost data | Repairing a fork's source deleted the layers that the fork shared (fixed in format 5) |
 | [replay_exceeds_small_node](replay_exceeds_small_node.md) | other | A replay needs three times its size, whatever the node has (fixed for memory; such a successor can still be late) (fixed in part) |
 | [replies_escape_quota](replies_escape_quota.md) | broken promise | A tenant could keep any amount in the bucket for good, as the replies of failed writes (fixed in part) |
@@ -94,16 +101,20 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
+| [second_lapse_waits_for_old_handout](second_lapse_waits_for_old_handout.md) | broken promise | A run's second lapse waits for its first handout |
 | [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
+| [seen_lapse_makes_steps_wait](seen_lapse_makes_steps_wait.md) | broken promise | Once a lapse has been told, quick reads and provisional steps wait for every commit |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
 | [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
 | [small_disk_leaves_unanswered](small_disk_leaves_unanswered.md) | broken promise (D1, D30) | With a small disk and few reads, requests time out |
 | [smaller_successor](smaller_successor.md) | broken promise | After a failover to a node with less memory, a database took no write for minutes (fixed; open under a storage quota, and for layers that an earlier build wrote) (fixed in part) |
+| [socket_buffers_outgrow_container](socket_buffers_outgrow_container.md) | broken promise (D68) | Unread replies fill the kernel's buffers past a node's memory |
 | [sound_node_is_sealed](sound_node_is_sealed.md) | broken promise (D47) | A short pause can cost a node its term |
 | [sound_record_called_a_backups](sound_record_called_a_backups.md) | false alarm | A sound database answers `DAMAGED` in a restored fleet (fixed in part) |
 | [sqlite_crash_ends_nodes](sqlite_crash_ends_nodes.md) | crash | Given a bug in SQLite, one statement can end three nodes |
 | [sqlite_vec_takeover](sqlite_vec_takeover.md) | security (P6) | With `--sqlite-vec`, SQL is assumed able to take over a node |
+| [stall_evicts_busy_transaction](stall_evicts_busy_transaction.md) | broken promise (D16) | A stall of the bucket gets a busy transaction evicted as idle |
 | [stall_outgrows_node](stall_outgrows_node.md) | broken promise | Requests that wait through a stall take a node past its memory |
 | [status_says_yes_too_readily](status_says_yes_too_readily.md) | broken promise (N87) | `roost status` promises 20 s that the fleet cannot keep |
 | [stock_clients_are_refused](stock_clients_are_refused.md) | other broken promise | A lone `BEGIN`, savepoint, TEMP table or setting fails with a stock client |
@@ -112,11 +123,13 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [strangers_take_the_cpu](strangers_take_the_cpu.md) | one client harms all (P6) | Attempts with no token take CPU from all tenants |
 | [stuck_ports](stuck_ports.md) | hang | A process that was stuck in a hung disk kept its ports from its successor (fixed in part) |
 | [subgraph_stores_whole_list](subgraph_stores_whole_list.md) | cost | A subgraph stores its parent's whole list in each call |
+| [survivor_outgrows_memory](survivor_outgrows_memory.md) | broken promise (D68) | A node keeps what it has read of dead peers' logs |
 | [suspected_connections](suspected_connections.md) | one tenant harms another | Near its memory's limit, a node cut long-lived connections that held next to nothing (fixed in part) |
 | [swallowed_reply_hangs_command](swallowed_reply_hangs_command.md) | hang | `roost import` and `roost export` waited for ever behind a proxy (fixed in part) |
 | [temp_lost_near_a_move](temp_lost_near_a_move.md) | broken promise (D50) | A stream that was in use got `STREAM_EXPIRED` for its TEMP table, once, on a node that had no fault (fixed in part) |
 | [thief_outruns_revocation](thief_outruns_revocation.md) | security | A stolen operator's token could put off its own revocation (fixed in part) |
 | [token_ids_foreseen](token_ids_foreseen.md) | security | A thief revoked the operator's tokens before they were made (fixed in part) |
+| [tokens_outgrow_node](tokens_outgrow_node.md) | broken promise (D68) | Expired tokens fill a node |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (fixed for a living worker) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
@@ -129,7 +142,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
+| [vacuum_gives_no_room_back](vacuum_gives_no_room_back.md) | broken promise (D75) | `VACUUM` fails above 64 MiB |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
+| [wait_lets_database_sleep](wait_lets_database_sleep.md) | broken promise | A wait does not keep its database awake |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 | [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (guarded) |
