@@ -113,10 +113,10 @@ export class Database {
         },
       });
     } catch (error) {
-      await stream.rollBack(error);
+      await stream.rollBack(error).finally(() => stream.letGo());
       throw error;
     }
-    await stream.commit();
+    await stream.commit().finally(() => stream.letGo());
     return result;
   }
 

@@ -34,6 +34,8 @@ export interface Call {
   changes?: string;
   /** It has the key and the date of this earlier call, and is in doubt from the start. */
   settles?: KeyedRequest;
+  /** Set if its caller may have to ask for the reply again. */
+  key?: string | undefined;
   reads?: string | undefined;
   headers?: Record<string, string> | undefined;
   /** How long the first attempt may go unanswered. */
@@ -228,7 +230,7 @@ class Copies {
 
   constructor(call: Call) {
     this.#call = call;
-    this.#key = call.settles?.key ?? randomId();
+    this.#key = call.settles?.key ?? call.key ?? randomId();
     this.#notAfter = call.settles?.notAfter;
     this.#isInDoubt = call.settles !== undefined;
     this.#mayBeRedated = !this.#isInDoubt;

@@ -160,7 +160,9 @@ function encode(value: Argument): WireValue {
       return { type: "integer", value: String(value) };
     case "number":
       if (!Number.isFinite(value)) throw new RangeError(`JSON has no such number as ${value}`);
-      if (Number.isSafeInteger(value)) return { type: "integer", value: String(value) };
+      // Beyond 2⁵³, `String` would round a number's last digits.
+      if (Number.isInteger(value) && value >= -(2 ** 63) && value < 2 ** 63)
+        return encode(BigInt(value));
       return { type: "float", value };
   }
   const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);

@@ -1,9 +1,17 @@
 /** An interactive transaction. */
 
-import { OutcomeUnknown, RoostError, SqlError, TransactionLost } from "./errors.js";
+import {
+  hasCode,
+  OutcomeUnknown,
+  Rejected,
+  RoostError,
+  SqlError,
+  TransactionLost,
+} from "./errors.js";
 import { type Call, HOLD_PATIENCE_MS } from "./fleet.js";
 import type { Args, PipelineReply, Result, Statement } from "./hrana.js";
 import * as hrana from "./hrana.js";
+import { randomId } from "./names.js";
 
 /** Its statements run in the order of the calls. They are durable only once it has committed. */
 export interface Transaction {
@@ -19,6 +27,15 @@ export type Pipeline = (
 ) => Promise<PipelineReply>;
 
 const ROLLBACK_DEADLINE_MS = 2000;
+// A node refuses these before it looks at the baton, so they fail only their own statement.
+const BAD_STATEMENT = ["BAD_REQUEST", "BODY_TOO_LARGE"];
+
+/** A request whose reply we lack, so that the transaction may still be open. */
+interface Unanswered {
+  baton: string;
+  /** Unless it ends the transaction. */
+  step?: { request: object; key: string } | undefined;
+}
 
 export class Stream {
   txid: number | null = null;
@@ -28,6 +45,7 @@ export class Stream {
    * Sent with no baton, a statement would open a new stream and commit by itself.
    */
   #baton: string | null = null;
+  #unanswered: Unanswered | undefined;
   /** By a COMMIT or a ROLLBACK, which may not have been answered. */
   #wasEnded = false;
   /** What it has shown holds only once its end has succeeded. */
@@ -47,11 +65,19 @@ export class Stream {
 
   async execute(statement: Statement): Promise<Result> {
     const request = hrana.execute(statement);
-    return this.#inTurn(() => {
-      const baton = this.#takeBaton();
+    return this.#inTurn(async () => {
+      const [baton, key] = [this.#takeBaton(), randomId()];
       // Until its answer shows otherwise, since that may never come.
       this.#wasEnded = hrana.endsTransaction(statement);
-      return this.#step(request, baton);
+      this.#unanswered = { baton, step: this.#wasEnded ? undefined : { request, key } };
+      try {
+        return await this.#step(request, baton, key);
+      } catch (error) {
+        if (error instanceof Rejected && BAD_STATEMENT.includes(error.code)) {
+          [this.#baton, this.#unanswered, this.#wasEnded] = [baton, undefined, false];
+        }
+        throw error;
+      }
     });
   }
 
@@ -59,7 +85,12 @@ export class Stream {
     return this.#inTurn(async () => {
       const baton = this.#takeBaton();
       this.#wasEnded = true;
-      const reply = await this.#pipeline([hrana.execute("COMMIT"), hrana.CLOSE], baton);
+      const requests = [hrana.execute("COMMIT"), hrana.CLOSE];
+      const reply = await this.#pipeline(requests, baton).catch((error: unknown) => {
+        // One that is in doubt its caller may yet settle.
+        if (!(error instanceof OutcomeUnknown)) this.#unanswered = { baton };
+        throw error;
+      });
       this.txid = hrana.executeResult(reply).txid;
     });
   }
@@ -82,15 +113,36 @@ export class Stream {
     });
   }
 
+  /**
+   * Ends a transaction whose last request was refused or not answered.
+   *
+   * The node would keep other writers out until it took the transaction for idle. If that request
+   * has not run, its own baton closes the stream. If it has, a repeat under its key runs nothing, and
+   * gives the baton that does.
+   */
+  async letGo(): Promise<void> {
+    if (!this.#unanswered) return;
+    const [{ baton, step }, options] = [this.#unanswered, { deadlineMs: ROLLBACK_DEADLINE_MS }];
+    this.#unanswered = undefined;
+    await this.#pipeline([hrana.CLOSE], baton, options)
+      .catch(async (error: unknown) => {
+        if (!step || !hasCode(error, "BATON_REUSED")) return;
+        const requests = [step.request, hrana.GET_AUTOCOMMIT];
+        const reply = await this.#pipeline(requests, baton, { ...options, key: step.key });
+        if (reply.baton) await this.#pipeline([hrana.CLOSE], reply.baton, options);
+      })
+      .catch(() => {});
+  }
+
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
     const turn = this.#latestTurn.then(work, work);
     this.#latestTurn = turn;
     return turn;
   }
 
-  async #step(request: object, baton: string | null): Promise<Result> {
+  async #step(request: object, baton: string | null, key?: string): Promise<Result> {
     // A hasty repeat would race the first copy for the stream.
-    const options = { patienceMs: HOLD_PATIENCE_MS, mayCommit: this.#wasEnded };
+    const options = { patienceMs: HOLD_PATIENCE_MS, mayCommit: this.#wasEnded, key };
     let reply: PipelineReply;
     try {
       // A statement can end the transaction, as by ON CONFLICT ROLLBACK, so each one asks.
@@ -100,7 +152,7 @@ export class Stream {
       throw new TransactionLost(error.code, "the transaction cannot go on", { cause: error });
     }
     const isOpen = hrana.isInTransaction(reply);
-    this.#baton = isOpen ? reply.baton : null;
+    [this.#baton, this.#unanswered] = [isOpen ? reply.baton : null, undefined];
     this.#isProvisional = isOpen && (this.#isProvisional || reply.notice === "provisional");
     // If the statement failed, it committed nothing.
     this.#wasEnded = false;

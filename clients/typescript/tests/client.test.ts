@@ -34,6 +34,13 @@ test("values come back as they went", async () => {
   });
 });
 
+test("a whole number is an INTEGER if 64 bits hold it", async () => {
+  const whole = [2 ** 53, 2 ** 62 + 2 ** 10, -(2 ** 63)];
+  const values = [...whole, 2 ** 63, -(2 ** 64)];
+  const { rows } = await (await fresh()).execute(`SELECT ${values.map(() => "?")}`, values);
+  expect(rows).toEqual([[...whole.map(BigInt), 2 ** 63, -(2 ** 64)]]);
+});
+
 test("a value that would be altered is refused before any request", async () => {
   const db = new Client("http://127.0.0.1:9").database("a");
   for (const value of [Number.NaN, Infinity, 2n ** 63n, "🐦".slice(1)]) {

@@ -234,3 +234,34 @@ test("calls that fail together back off before they have tried every node", asyn
   expect(proxy.seen.length).toBeGreaterThan(20);
   expect(proxy.seen.length).toBeLessThanOrEqual(100 + 20 * 6);
 });
+
+test("a statement that is refused for its own bytes leaves its transaction open", async () => {
+  const { proxy, db, rows } = await setUp();
+  await db.transaction(async (transaction) => {
+    await transaction.execute(INSERT);
+    proxy.faults = [refusal(413, "BODY_TOO_LARGE")];
+    await expect(transaction.execute(INSERT)).rejects.toThrow(roost.Rejected);
+    await transaction.execute(INSERT);
+  });
+  expect(await rows()).toHaveLength(2);
+});
+
+test.for<[string, Fault[], string | undefined]>([
+  ["a refused statement", [EXPIRED], INSERT],
+  ["an unanswered statement", [LOST_REPLY, EXPIRED], INSERT],
+  ["a refused COMMIT", [refusal(403, "FORBIDDEN")], undefined],
+])("a transaction is not left open after %s", async ([, faults, statement]) => {
+  const { proxy, db, rows } = await setUp();
+  const ended = db.transaction(async (transaction) => {
+    await transaction.execute(INSERT);
+    proxy.faults = [...faults];
+    if (statement) await transaction.execute(statement).catch(() => {});
+  });
+  await expect(ended).rejects.toThrow(roost.NotExecuted);
+  // If the stream were still open, this would commit it.
+  const { baton, requests } = JSON.parse(proxy.seen.at(-1)?.body ?? "");
+  expect(requests).toEqual([{ type: "close" }]);
+  const body = JSON.stringify({ baton, requests: [{ type: "execute", stmt: { sql: "COMMIT" } }] });
+  await fetch(`${inject("urls")[0]}/db/${db.name}/v3/pipeline`, { method: "POST", body });
+  expect(await rows()).toEqual([]);
+});

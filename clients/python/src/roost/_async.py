@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Iterable
 from datetime import timedelta
 from typing import Self
@@ -15,10 +16,10 @@ from ._hrana import Args, Result, Row, Statement, Value
 from ._http.evented import EventedHttp
 from ._leases import DEFAULT_TTL_S, Lease
 from ._listing import DetailListing, Details, NameListing, delete_if_idle
-from ._operations import Description, LeaseState, Operations, Reads
+from ._operations import HOLD_PATIENCE_S, Description, LeaseState, Operations, Reads
 from ._plan import FilePath, Pages, Plan, Sleep, T
 from ._settling import settle
-from ._stream import Stream
+from ._stream import ROLLBACK_DEADLINE_S, Stream
 
 
 class AsyncClient(BaseClient[EventedHttp]):
@@ -77,6 +78,11 @@ class AsyncClient(BaseClient[EventedHttp]):
         return await self._run(settle(self._fleet, doubt))
 
     async def aclose(self) -> None:
+        loop = asyncio.get_running_loop()
+        if tasks := [it for it in self._left_running.copy() if it.get_loop() is loop]:
+            await asyncio.wait(tasks, timeout=ROLLBACK_DEADLINE_S)
+            for task in tasks:
+                task.cancel()
         await self._http.close()
         self._keeper.close()
 
@@ -90,6 +96,16 @@ class AsyncClient(BaseClient[EventedHttp]):
         while pages.has_more:
             for item in await self._run(pages.next_page()):
                 yield item
+
+    @functools.cached_property
+    def _left_running(self) -> set[asyncio.Task[None]]:
+        return set()
+
+    def _leave_running(self, plan: Plan[None]) -> None:
+        """For a clean-up that a cancelled caller must not wait for, and could not."""
+        task = asyncio.create_task(self._run(plan, is_step=True))
+        self._left_running.add(task)
+        task.add_done_callback(self._left_running.discard)
 
     async def _run(self, plan: Plan[T], *, is_step: bool = False) -> T:
         """A step of an open transaction does not queue, since the calls ahead may wait for it."""
@@ -129,7 +145,11 @@ class AsyncDatabase(BaseDatabase[AsyncClient]):
         except BaseException as error:
             await self._client._run(stream.roll_back(error), is_step=True)
             raise
-        await self._client._run(stream.commit(), is_step=True)
+        else:
+            await self._client._run(stream.commit(), is_step=True)
+        finally:
+            if stream.is_left_open:
+                self._client._leave_running(stream.let_go(HOLD_PATIENCE_S))
 
     def tail(self, sql: str, after: Value = 0) -> AsyncIterator[Row]:
         """Waits for rows, for ever. `sql` gives those whose first column is over `?`, in order."""

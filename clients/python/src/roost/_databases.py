@@ -109,6 +109,7 @@ def _in_transaction(
             result = yield from work(stream)
         except Error:
             yield from stream.roll_back()
+            yield from stream.let_go()
             raise
         yield from (stream.roll_back() if read_only else stream.commit())
         return result

@@ -55,6 +55,8 @@ class Call(NamedTuple):
     may_commit: bool = True
     """False for a step inside a transaction, which commits only if we go on to ask for that."""
     headers: Mapping[str, str] = {}
+    key: str | None = None
+    """Set if its caller may have to ask for the reply again."""
 
 
 class Deadline:
@@ -100,7 +102,7 @@ class Fleet:
             left_s = deadline.left_s()
             yield Sleep(0)
             deadline = Deadline(left_s)
-        key = settles.key if settles else _new_key()
+        key = settles.key if settles else call.key or new_key()
         node, patience_s, pause_s = self._first_node(call), call.patience_s, FIRST_PAUSE_S
         attempts, in_doubt, was_relayed, was_late = 0, bool(settles), False, bool(settles)
         began = time.time()
@@ -149,7 +151,7 @@ class Fleet:
                 in_doubt |= time.time() - began > int(kept[1]) / 1000
             # The node cannot tell a repeat from a new request, but we know that no copy has run.
             if stamp and not in_doubt and not key.startswith(stamp[0]):
-                key = stamp[0] + _new_key()
+                key = stamp[0] + new_key()
                 continue
 
             attempts += 1
@@ -237,7 +239,7 @@ class Fleet:
         return Send(call.method, self._urls[node], call.path, headers, body, wait_s, call.sink)
 
 
-def _new_key() -> str:
+def new_key() -> str:
     return os.urandom(16).hex()
 
 

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeAlias
 
-from ._errors import Error, SqlError, TransactionLost
+from ._errors import Error, Rejected, SqlError, TransactionLost
 
 Value: TypeAlias = int | float | str | bytes | None
 Args: TypeAlias = Sequence[Value] | Mapping[str, Value]
@@ -111,6 +111,8 @@ def _encode(value: Value) -> Json:
         case None:
             return {"type": "null"}
         case int():
+            if not -(2**63) <= value < 2**63:
+                raise Rejected("BAD_REQUEST", "an integer among the arguments needs over 64 bits")
             return {"type": "integer", "value": str(int(value))}
         case float():
             if not math.isfinite(value):

@@ -115,6 +115,7 @@ class Operations:
         deadline_s: float = MAX_DEADLINE_S,
         may_commit: bool = True,
         is_bulk: bool = False,
+        key: str | None = None,
     ) -> Plan[Json]:
         path = f"{self._path}/v3/pipeline"
         call = Call(
@@ -127,6 +128,7 @@ class Operations:
             deadline_s=deadline_s,
             may_commit=may_commit,
             is_bulk=is_bulk,
+            key=key,
         )
         response = yield from self._call(call)
         reply = json_of(response, "results")

@@ -121,7 +121,10 @@ class Database(BaseDatabase[Client]):
         except BaseException as error:
             self._client._run(stream.roll_back(error), is_step=True)
             raise
-        self._client._run(stream.commit(), is_step=True)
+        else:
+            self._client._run(stream.commit(), is_step=True)
+        finally:
+            self._client._run(stream.let_go(), is_step=True)
 
     def tail(self, sql: str, after: Value = 0) -> Iterator[Row]:
         """Waits for rows, for ever. `sql` gives those whose first column is over `?`, in order."""
