@@ -6,9 +6,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from agents import Agent, Runner, function_tool
+from agents.testing import ScriptedModel, assistant_message, function_call
+from compactions import HISTORY, compacting
 from proxy import LOST_REPLY, Proxy
 from test_security import ROOST
-from test_session import said
+from test_session import OFFLINE, said
 
 import roost
 from roost.agents import RoostSession
@@ -113,3 +116,35 @@ async def test_a_token_that_may_not_delete_can_clear_a_session_but_not_erase_it(
         assert await session.get_items() == said("a", "b")
         await session.clear_session()
         assert await session.get_items() == []
+
+
+@pytest.mark.parametrize(
+    ("compaction", "remove"),
+    [("requested", "clear_session"), ("requested", "pop_item"), ("the runner's", "clear_session")],
+)
+@pytest.mark.parametrize("has_news", [True, False])
+async def test_a_compaction_shows_nobody_another_workers_turn(
+    client: roost.Client, name: str, remove: str, compaction: str, has_news: bool
+) -> None:
+    own, other = RoostSession(name, client), RoostSession(name, client)
+    session = compacting(own)
+
+    @function_tool
+    async def meanwhile() -> None:
+        await other.add_items(said(*["news"] * has_news))
+
+    await session.add_items(HISTORY)
+    if compaction == "the runner's":
+        steps = [[function_call("meanwhile", {}, call_id="1")], [assistant_message("Hello.")]]
+        agent = Agent(name="scripted", model=ScriptedModel(steps), tools=[meanwhile])
+        await Runner.run(agent, "Hi.", session=session, run_config=OFFLINE)
+    else:
+        await other.add_items(said(*["news"] * has_news))
+        await session.run_compaction({"force": True})
+    whole = await other.get_items()
+    if has_news:
+        with pytest.raises(roost.Conflict):
+            await getattr(own, remove)()
+        assert await own.get_items() == whole
+    await getattr(own, remove)()
+    assert await other.get_items() == (whole[:-1] if remove == "pop_item" else [])

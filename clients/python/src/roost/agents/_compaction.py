@@ -103,11 +103,17 @@ class Compaction:
 
 # It belongs to a task, since others may use the same session meanwhile.
 _compaction: ContextVar[Compaction | None] = ContextVar("compaction", default=None)
+# The session that is being read in mid-turn, to decide whether to compact it at the turn's end.
+_deciding: ContextVar[object] = ContextVar("deciding", default=None)
 
 
 def compaction_of(session: object) -> Compaction | None:
     compaction = _compaction.get()
     return compaction if compaction is not None and compaction.session is session else None
+
+
+def reads_for_compaction(session: object) -> bool:
+    return compaction_of(session) is not None or _deciding.get() is session
 
 
 def join_compaction(session: object) -> Compaction | None:
@@ -119,6 +125,7 @@ def join_compaction(session: object) -> Compaction | None:
 
 def watch_compactions(session_type: type[Any]) -> None:
     run = OpenAIResponsesCompactionSession._run_compaction_locked
+    defer = OpenAIResponsesCompactionSession._defer_compaction
 
     @functools.wraps(run)
     async def watched(sdk: Any, args: Any, *, wrapper: Any, **readers: Any) -> None:
@@ -146,7 +153,16 @@ def watch_compactions(session_type: type[Any]) -> None:
         finally:
             _compaction.reset(token)
 
+    @functools.wraps(defer)
+    async def deferring(sdk: Any, *args: Any, **options: Any) -> None:
+        token = _deciding.set(sdk.underlying_session)
+        try:
+            await defer(sdk, *args, **options)
+        finally:
+            _deciding.reset(token)
+
     OpenAIResponsesCompactionSession._run_compaction_locked = watched  # type: ignore[method-assign, assignment]
+    OpenAIResponsesCompactionSession._defer_compaction = deferring  # type: ignore[method-assign, assignment]
 
 
 async def _read_visible(session: Any, read_items: Any) -> list[TResponseInputItem]:

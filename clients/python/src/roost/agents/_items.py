@@ -4,7 +4,8 @@ Two invariants:
 
 - An id is never reused, so the newest id names the whole history. Each addition starts a random
   distance past the newest id.
-- Once an `Items` has read or added, it removes no item that someone else has added unseen.
+- Once an `Items` has read or added, it removes no item that someone else has added unseen. Only
+  a read for its caller counts: a compaction shows the items to nobody.
 """
 
 import json
@@ -42,18 +43,28 @@ class Items:
         self._database = database
         # The ids that it has read or added. None until it has done either.
         self._seen: set[int] | None = None
+        # Those of them that only a compaction has read, or that summarise such.
+        self._unshown: set[int] = set()
         # This item and those before it count as seen. They were there before its first use, or
         # lay beyond the session's limit.
         self._baseline: int | None = None
         self._was_clear_refused = False
 
-    def newest(self, limit: int | None, is_full_view: bool) -> Plan[tuple[list[Row], int | None]]:
+    def newest(
+        self, limit: int | None, is_full_view: bool, is_shown: bool
+    ) -> Plan[tuple[list[Row], int | None]]:
         """The newest rows, oldest first, and the id of the newest that the limit hides."""
         rows = yield from self._rows(_NEWEST, [-1 if limit is None else limit + 1])
         hidden = rows.pop()[0] if limit is not None and len(rows) > limit else None
-        if self._seen is None or is_full_view:
+        ids = [row[0] for row in rows]
+        if is_shown:
+            self._unshown.difference_update(ids)
+        elif self._seen is not None:
+            floor = self._baseline if self._baseline in ids else 0
+            self._unshown |= {it for it in ids if it > (floor or 0)} - self._seen
+        if self._seen is None or (is_full_view and self._unshown.isdisjoint(ids)):
             self._baseline = hidden
-        self._note_seen([row[0] for row in rows])
+        self._note_seen(ids)
         return rows[::-1], hidden
 
     def has_lost_any(self, rows: list[Row]) -> bool:
@@ -88,6 +99,9 @@ class Items:
         replaced = {it for it in self._seen or () if it not in kept}
         summary = yield from self.add(items, first=[(_EXPECT_NEWEST, [newest]), delete])
         self._seen = (self._seen or set()) - replaced
+        if summary and not self._unshown.isdisjoint(replaced):
+            self._unshown -= replaced
+            self._unshown.update(summary - back for back in range(len(items)))
         return summary
 
     def pop(self, validate: Callable[[Any], None], reads_first: bool) -> Plan[Any]:
@@ -140,7 +154,7 @@ class Items:
     def _if_used(self, expectation: str) -> list[Statement]:
         if self._seen is None:
             return []
-        return [(expectation, [self._baseline, json.dumps([*self._seen])])]
+        return [(expectation, [self._baseline, json.dumps([*self._seen - self._unshown])])]
 
     def _batch(self, statements: list[Statement]) -> Plan[list[list[Row]]]:
         try:

@@ -24,6 +24,7 @@ RELIED_ON = {
     "agents.memory.openai_responses_compaction_session": [
         "_atomic_replace_items",
         "_compaction_window",
+        "_defer_compaction",
         "_get_compaction_snapshot",
         "_read_compaction_items",
         "_replace_underlying_session_items",

@@ -27,7 +27,13 @@ from .._plan import Plan, T
 from .._sync import Client
 from . import _encrypted as encrypted
 from . import _refills as refills
-from ._compaction import Response, compaction_of, join_compaction, watch_compactions
+from ._compaction import (
+    Response,
+    compaction_of,
+    join_compaction,
+    reads_for_compaction,
+    watch_compactions,
+)
 from ._items import Items
 
 
@@ -255,7 +261,8 @@ class RoostSession(SessionABC):
         """Oldest first, and whether they are all there is."""
         default = self._resolved(None)
         is_full_view = limit is None or (default is not None and limit >= default)
-        rows, hidden = await self._databases.arun(self._table.newest(limit, is_full_view))
+        reading = self._table.newest(limit, is_full_view, is_shown=not reads_for_compaction(self))
+        rows, hidden = await self._databases.arun(reading)
         if compaction := compaction_of(self):
             compaction.newest_ids.add(rows[-1][0] if rows else hidden)
             if hidden is None:
