@@ -86,3 +86,11 @@ async def test_a_block_keeps_its_lease_while_the_event_loop_is_blocked(
 def test_a_renewal_leaves_time_to_try_again_within_its_lease(db: roost.Database) -> None:
     plan: Any = db._operations.renew_lease("job", db.take_lease("job"), 6)
     assert next(plan).wait_s <= 1
+
+
+def test_a_fenced_handle_takes_no_second_fence(db: roost.Database) -> None:
+    with db.lease("payroll") as fenced:
+        with pytest.raises(ValueError, match="only one fence"), fenced.lease("ledger"):
+            pass
+        with pytest.raises(ValueError, match="only one fence"):
+            fenced.fenced(db.take_lease("ledger"))

@@ -134,6 +134,7 @@ export class Database {
     work: (fenced: Database, signal: AbortSignal) => Promise<T>,
     { ttlMs = DEFAULT_LEASE_MS }: LeaseOptions = {},
   ): Promise<T> {
+    this.#refuseSecondFence();
     const lease = new Lease(this, name, ttlMs);
     try {
       return await work(await lease.fenced(), lease.signal);
@@ -187,7 +188,16 @@ export class Database {
     if (typeof fence !== "string" || !/^[!-~]+$/.test(fence)) {
       throw new TypeError("give the fence that takeLease returned");
     }
+    this.#refuseSecondFence(fence);
     return new Database(this.#fleet, this.name, this.#reads, { headers: { [FENCE]: fence } });
+  }
+
+  #refuseSecondFence(fence?: string): void {
+    if ((this.#terms.headers?.[FENCE] ?? fence) === fence) return;
+    throw new TypeError(
+      "a request bears only one fence, and this handle has one; guard the work with one lease, " +
+        "or take the second through a handle that is not fenced",
+    );
   }
 
   /** @internal A handle whose pipelines bear this `Roost-Lease`. */

@@ -152,3 +152,12 @@ test("a direct client comes to send each database's SQL to its home", async () =
   expect(routes).toEqual(new Array(16).fill(expect.stringMatching(/^(\w+) \1$/)));
   expect(new Set(routes).size).toBeGreaterThan(1);
 });
+
+test("a fenced handle takes no second fence", async () => {
+  const db = await fresh();
+  await db.withLease("payroll", async (fenced) => {
+    await expect(fenced.withLease("ledger", async () => {})).rejects.toThrow("only one fence");
+    const fence = await db.takeLease("ledger");
+    expect(() => fenced.fenced(fence)).toThrow("only one fence");
+  });
+});

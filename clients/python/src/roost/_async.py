@@ -175,6 +175,7 @@ class AsyncDatabase(BaseDatabase[AsyncClient]):
         self, name: str, ttl_s: float = DEFAULT_TTL_S
     ) -> AsyncIterator["AsyncDatabase"]:
         """Takes the lease, renews it until the block ends, and gives the fenced database."""
+        self._refuse_second_fence()
         lease = Lease(self._client._keeper, self._operations, name, ttl_s)
         fence = await self._client._run(lease.take())
         try:

@@ -44,10 +44,21 @@ class BaseDatabase(Generic[C]):
         self.name = operations.name
         self._client = client
         self._operations = operations
+        self._fence: str | None = None
 
     def fenced(self, fence: str) -> Self:
         """The same database. Its calls raise `Conflict` once a later lease has been granted."""
-        return type(self)(self._client, self._operations.bearing({"Roost-Fence": fence}))
+        self._refuse_second_fence(fence)
+        fenced = type(self)(self._client, self._operations.bearing({"Roost-Fence": fence}))
+        fenced._fence = fence
+        return fenced
+
+    def _refuse_second_fence(self, fence: str | None = None) -> None:
+        if self._fence not in (None, fence):
+            raise ValueError(
+                "a request bears only one fence, and this handle has one; guard the work with one "
+                "lease, or take the second through a handle that is not fenced"
+            )
 
 
 class BaseTransaction(Generic[C]):

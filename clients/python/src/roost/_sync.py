@@ -148,6 +148,7 @@ class Database(BaseDatabase[Client]):
     @contextlib.contextmanager
     def lease(self, name: str, ttl_s: float = DEFAULT_TTL_S) -> Iterator["Database"]:
         """Takes the lease, renews it until the block ends, and gives the fenced database."""
+        self._refuse_second_fence()
         lease = Lease(self._client._keeper, self._operations, name, ttl_s)
         fence = self._client._run(lease.take())
         try:

@@ -9,6 +9,7 @@ import type { RunnableConfig } from "@langchain/core/runnables";
 import type { Callee, Slot } from "./calls.js";
 import type { Loop, Proc, Runner, StepSignals, Task } from "./private-types.js";
 import type { Questions } from "./questions.js";
+import type { Run } from "./runs.js";
 import { Clock } from "./timeouts.js";
 import type { ToolCaller } from "./tools.js";
 
@@ -30,6 +31,8 @@ export class Attempt {
   ) => Slot[] = () => [];
   /** Is told that something was stored for one of its calls before this run. */
   noteSavedBefore: (slot: Slot | undefined) => void = () => {};
+  /** Undefined in a subgraph that is never saved. */
+  run: Run | undefined;
   /** Runs one call of a `ToolNode`. */
   callsTool: ToolCaller | undefined;
   /** The ends of the subgraphs that its code has called. None of these promises rejects. */
@@ -119,6 +122,18 @@ export class Attempt {
     if (this.givenUpFor !== undefined) throw this.givenUpFor;
   }
 
+  /**
+   * A graph that is never saved, or is another thread's, is still the work of the node that calls it.
+   * So it starts nothing unless this worker is still the runner of every run around it.
+   */
+  async stopUnlessRunner(): Promise<void> {
+    if (this.run && !this.run.isOver) {
+      await this.untimed(this.run.confirmLeases());
+      this.run.stopIfFailed();
+    }
+    await this.#outer?.stopUnlessRunner();
+  }
+
   /** Keeps a wait for the saver out of the timeouts of this attempt, its step, and those around them. */
   untimed<T>(wait: Promise<T>): Promise<T> {
     this.clock.stopDuring(wait);
@@ -164,6 +179,7 @@ export function countAsWorkOf(
   const watch = (task: Task): void => {
     const [{ proc }, asking] = [task, questions.prepare(task)];
     const invoke: Proc["invoke"] = async (input, config) => {
+      await caller.stopUnlessRunner();
       caller.stopIfGivenUp();
       const watched = new Attempt(caller, undefined, {}).watching(proc);
       const signals = loop.config.configurable?.__pregel_abort_signals;

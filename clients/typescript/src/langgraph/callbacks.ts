@@ -77,10 +77,7 @@ export class ToolGate extends BaseCallbackHandler {
     // A queue that a node began keeps that node's context, and may serve other runs in it.
     const threadId = String(metadata?.thread_id ?? this.#run.threadId);
     if (threadId !== this.#run.threadId) return;
-    if (!this.#run.isOver) {
-      await this.#run.confirmLeases();
-      this.#run.stopIfFailed();
-    }
+    await this.#attempt.stopUnlessRunner();
     this.#attempt.stopIfGivenUp();
   }
 

@@ -330,6 +330,7 @@ class Guard {
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;
       const attempt = new Attempt(outer, config.signal, signals, this.#stepClock);
+      attempt.run = this.#run;
       if (!isCalledTask) attempt.ahead = this.#ahead?.then(() => this.#run.stopIfFailed());
       attempt.ahead?.catch(() => {});
       return timed(attempt.clock, config, async () => {
@@ -339,7 +340,7 @@ class Guard {
         const earlier = this.#latest.get(task);
         if (earlier && earlier.attempt.givenUpFor === undefined)
           await Promise.allSettled(earlier.tasks);
-        await attempt.untimed(Promise.all([this.#questions.saved, this.#run.confirmLeases()]));
+        await attempt.untimed(Promise.all([this.#questions.saved, this.#run.confirmLeases(), outer?.stopUnlessRunner()]));
         this.#run.stopIfFailed();
         try {
           this.#tasksAtWork += Number(isCalledTask);

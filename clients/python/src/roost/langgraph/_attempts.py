@@ -156,6 +156,13 @@ def stop_if_given_up(attempt: Attempt | None) -> None:
         raise GivenUp("the attempt that called this has timed out or was cancelled")
 
 
+def stop_unless_runner(attempt: Attempt | None) -> None:
+    """A graph that a node calls for another thread is a run of its own, but that node's work."""
+    for each in attempt.and_outer() if attempt else ():
+        if not each.run.is_over:
+            each.run.stop_unless_runner()
+
+
 class GuardedProc:
     """Stands in for a task's runnable. Each call of it is one attempt."""
 
@@ -191,6 +198,7 @@ class GuardedProc:
     @contextlib.contextmanager
     def _attempt(self, given: Any, config: RunnableConfig) -> Iterator[RunnableConfig]:
         self._run.stop_unless_runner()
+        stop_unless_runner(self.outer)
         stop_if_given_up(self.outer)
         run, configurable = self._run, config["configurable"]
         attempt = Attempt(
@@ -285,6 +293,7 @@ class ToolGate(BaseCallbackHandler):
         if not run.is_over:
             run.stop_unless_runner()
         if attempt and attempt.run is run:
+            stop_unless_runner(attempt.outer)
             stop_if_given_up(attempt)
             digest = gist([serialized.get("name"), call.get("inputs") or input_str])
             attempt.tools[call["run_id"]] = call.get("tool_call_id") or digest, digest
