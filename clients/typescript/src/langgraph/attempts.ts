@@ -7,6 +7,7 @@
 
 import type { RunnableConfig } from "@langchain/core/runnables";
 import type { Callee, Slot } from "./calls.js";
+import type { Given } from "./given.js";
 import type { Loop, Proc, Runner, StepSignals, Task } from "./private-types.js";
 import type { Questions } from "./questions.js";
 import type { Run } from "./runs.js";
@@ -33,6 +34,8 @@ export class Attempt {
   noteSavedBefore: (slot: Slot | undefined) => void = () => {};
   /** Undefined in a subgraph that is never saved. */
   run: Run | undefined;
+  /** Its task's input. Undefined in a subgraph that is never saved. */
+  given: Given | undefined;
   /** Runs one call of a `ToolNode`. */
   callsTool: ToolCaller | undefined;
   /** The ends of the subgraphs that its code has called. None of these promises rejects. */
@@ -177,7 +180,7 @@ export function countAsWorkOf(
   questions: Questions,
 ): void {
   const watch = (task: Task): void => {
-    const [{ proc }, asking] = [task, questions.prepare(task)];
+    const [{ proc }, asking] = [task, questions.prepare(task, undefined, () => caller.given)];
     const invoke: Proc["invoke"] = async (input, config) => {
       await caller.stopUnlessRunner();
       caller.stopIfGivenUp();

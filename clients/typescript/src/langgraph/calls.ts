@@ -11,13 +11,17 @@ import { Rejected } from "../errors.js";
 import { areApart, type Origin } from "./branches.js";
 import { isSame as isEqual } from "./commands.js";
 import { digestOf } from "./digests.js";
+import type { Given } from "./given.js";
 import type { Loop, Task } from "./private-types.js";
 
 type Kind = "task" | "graph";
 type Identity = [
   /** That of a function, or those of a subgraph's nodes. A new version may have other nodes. */
   names: string[],
-  /** Of its arguments, and of the same with names in place of its caller's state. */
+  /**
+   * Of its arguments, and of the same with names in place of its caller's state. If they hold an error
+   * that has fields of its own, also of both without those, as a resume may load it.
+   */
   digests: string[],
   /** How many equal calls its attempt had made before it, and how many of the same function. */
   twins: number,
@@ -117,7 +121,14 @@ export class Calls {
   }
 
   /** @param mayDiffer Whether a `Command` explains arguments that have changed. */
-  take(kind: Kind, ownNames: string[], args: unknown[], callee: Callee, mayDiffer = false): Slot {
+  take(
+    kind: Kind,
+    ownNames: string[],
+    args: unknown[],
+    given: Given,
+    callee: Callee,
+    mayDiffer = false,
+  ): Slot {
     this.#unclaimed ??= this.#load();
     const { scope } = this;
     const names = ownNames.map((it) =>
@@ -125,8 +136,13 @@ export class Calls {
     );
     const [{ func }, hidden] = [callee, [callee.func]];
     hidden.push(digestOf(callee.settings, hidden));
-    const digest = (all: unknown[]) => `${digestOf(all.map((it) => digestOf(it, hidden)))}`;
-    const digests = [...new Set([args, this.#named(args)].map(digest))];
+    const [forms, { rankOf }] = [[args, given.named(args)], given];
+    const digestsOf = (hasErrorFields: boolean): string[] =>
+      forms.map(
+        (all) => `${digestOf(all.map((it) => digestOf(it, hidden, { rankOf, hasErrorFields })))}`,
+      );
+    const exact = digestsOf(true);
+    const digests = [...new Set([...digestsOf(false), ...exact])];
     const isLate = Boolean(scope?.isParallel() && scope.hasNewAnswer);
     const position = this.#count(kind, isLate) + (isLate ? UNUSED_SLOTS : 0);
     const namesakes = this.#count(kind, names);
@@ -151,6 +167,7 @@ export class Calls {
       .filter(
         (it) =>
           it.identity[2] === twins &&
+          it.identity[1].some((digest) => exact.includes(digest)) &&
           !it.isBusy &&
           !this.#ofAttempt.has(it) &&
           (this.#loop.skipDoneTasks || !it.takers),
@@ -235,15 +252,6 @@ export class Calls {
       }
     }
     return { isAmbiguous, isRefused, wereAwaited };
-  }
-
-  /** A `Command` may change the state between two runs, and a call that is given it is still the same. */
-  #named(args: unknown[]): unknown[] {
-    const { input } = this.#task;
-    const parts = [["", input], ...Object.entries(Object(input))];
-    const nameOf = (it: unknown): unknown =>
-      Object(it) === it && parts.find(([, part]) => part === it)?.slice(0, 1);
-    return args.map((it) => nameOf(it) || it);
   }
 
   #load(): Set<Slot> {

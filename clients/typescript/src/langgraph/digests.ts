@@ -4,6 +4,22 @@ import { createHash } from "node:crypto";
 import { type AIMessage, BaseMessage } from "@langchain/core/messages";
 
 const ROLES = ["user", "human", "assistant", "ai", "system", "developer", "tool"];
+// Any error may have these. LangGraph adds the last as a task throws it.
+const OF_ANY_ERROR = ["name", "message", "stack", "pregelTaskId"];
+
+export interface Details {
+  /** Gives what stands for a message's id. */
+  rankOf?: ((id: unknown) => number) | undefined;
+  /** An error's own fields count, though it loses them when it is saved and loaded. */
+  hasErrorFields?: boolean;
+}
+
+export function isMessage(value: unknown): value is { id?: unknown } {
+  if (typeof value !== "object" || value === null) return false;
+  return (
+    BaseMessage.isInstance(value) || (ROLES.includes(Object(value).role) && "content" in value)
+  );
+}
 
 /**
  * Undefined for a value that is too large for one string, or is circular and no call's argument.
@@ -11,11 +27,15 @@ const ROLES = ["user", "human", "assistant", "ai", "system", "developer", "tool"
  * @param objects For a call's arguments. It is given the functions and the instances of classes, which
  *   may hold more than JSON shows. In a circular value those are not read, since a client is one.
  */
-export function digestOf(value: unknown, objects?: unknown[]): string | undefined {
+export function digestOf(
+  value: unknown,
+  objects?: unknown[],
+  details: Details = {},
+): string | undefined {
   const known = objects?.length ?? 0;
   for (const seen of objects ? [undefined, new Map<unknown, number>()] : [undefined]) {
     try {
-      const text = JSON.stringify([value], comparable(new WeakMap(), objects, seen));
+      const text = JSON.stringify([value], comparable(new WeakMap(), details, objects, seen));
       return createHash("sha256").update(text).digest("hex").slice(0, 32);
     } catch {
       // The first pass fails at a circle, after it has read what the second does not.
@@ -32,6 +52,7 @@ export function digestOf(value: unknown, objects?: unknown[]): string | undefine
  */
 function comparable(
   sorted: WeakMap<object, object>,
+  { rankOf, hasErrorFields }: Details,
   objects?: unknown[],
   seen?: Map<unknown, number>,
 ) {
@@ -44,7 +65,11 @@ function comparable(
       const { type, name, content, additional_kwargs, tool_calls } = given as AIMessage;
       const { tool_call_id, artifact, status, role, metadata, invalid_tool_calls } = Object(given);
       const ofItsKind = { tool_call_id, artifact, status, role, metadata, invalid_tool_calls };
-      return [type, name, content, additional_kwargs, tool_calls, ofItsKind];
+      const [data, rank] = [
+        [type, name, content, additional_kwargs, tool_calls, ofItsKind],
+        rankOf?.(given.id),
+      ];
+      return rank ? [...data, rank] : data;
     }
     // The serializer gives a `Buffer` back as its JSON.
     const isBuffer =
@@ -55,7 +80,10 @@ function comparable(
     if ([Map, Set, URLSearchParams, Headers].some((kind) => value instanceof kind))
       return [...Object(value)];
     if (value instanceof ArrayBuffer) return new Uint8Array(value);
-    if (value instanceof Error) return value.message;
+    if (value instanceof Error) {
+      const own = hasErrorFields ? ownFields(value) : [];
+      return own.length > 0 ? [value.message, own] : value.message;
+    }
     if (typeof value === "bigint" || value instanceof RegExp) return String(value);
     if (typeof value === "function") objects?.push(value);
     if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
@@ -63,9 +91,17 @@ function comparable(
     if (Object(value).configurable?.__pregel_task_id) return "config";
     const isInstance = ![null, Object.prototype].includes(Object.getPrototypeOf(value));
     if (isInstance && objects?.push(value) && seen) return null;
-    const isMessage = ROLES.includes(Object(value).role) && "content" in value;
-    const entries = Object.entries(value).filter(([name]) => !(isMessage && name === "id"));
+    const hasId = ROLES.includes(Object(value).role) && "content" in value;
+    const entries = Object.entries(value).filter(([name]) => !(hasId && name === "id"));
+    const rank = hasId && rankOf?.(Object(value).id);
+    if (rank) entries.push(["id", rank]);
     entries.sort(([a], [b]) => (a < b ? -1 : 1));
     return sorted.get(value) ?? sorted.set(value, Object.fromEntries(entries)).get(value);
   };
+}
+
+/** None if it holds more than plain values: with a response comes the id of its request. */
+function ownFields(error: Error): [string, unknown][] {
+  const own = Object.entries(error).filter(([name]) => !OF_ANY_ERROR.includes(name));
+  return own.some(([, it]) => Object(it) === it) ? [] : own.sort(([a], [b]) => (a < b ? -1 : 1));
 }

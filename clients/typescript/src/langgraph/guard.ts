@@ -29,6 +29,7 @@ import { guardedCallbacks, ToolGate } from "./callbacks.js";
 import { Calls, type Slot } from "./calls.js";
 import { Commands } from "./commands.js";
 import { copyOf } from "./copies.js";
+import { Given } from "./given.js";
 import { EditsInPlace } from "./in-place.js";
 import {
   EVENT_STREAMERS,
@@ -319,13 +320,19 @@ class Guard {
   /** Gives a task its answers, and guards each of its attempts. */
   #prepare(task: Task, { outer = this.#calledBy, waitsInAttempt = false } = {}): void {
     const [{ proc }, timed] = [task, takeOverTimeout(task)];
-    const asking = this.#questions.prepare(task, () => ({
-      tool: this.#latest.get(task)?.gate.currentTool,
-      scope: this.#callsOf(task).scope,
-      passedOver: this.#callsOf(task).passedOver,
-      attempt: this.#latest.get(task)?.attempt,
-      isRacing: Number(this.#latest.get(task)?.gate.atWork.size) > 1,
-    }));
+    // A retry is given what the attempt before it has made of the input.
+    let given: Given | undefined;
+    const asking = this.#questions.prepare(
+      task,
+      () => ({
+        tool: this.#latest.get(task)?.gate.currentTool,
+        scope: this.#callsOf(task).scope,
+        passedOver: this.#callsOf(task).passedOver,
+        attempt: this.#latest.get(task)?.attempt,
+        isRacing: Number(this.#latest.get(task)?.gate.atWork.size) > 1,
+      }),
+      () => given,
+    );
     const isCalledTask = outer !== this.#calledBy;
     const invoke = (input: unknown, config: RunnableConfig): Promise<unknown> => {
       const signals = this.#loop.config.configurable?.__pregel_abort_signals;
@@ -340,12 +347,19 @@ class Guard {
         const earlier = this.#latest.get(task);
         if (earlier && earlier.attempt.givenUpFor === undefined)
           await Promise.allSettled(earlier.tasks);
-        await attempt.untimed(Promise.all([this.#questions.saved, this.#run.confirmLeases(), outer?.stopUnlessRunner()]));
+        await attempt.untimed(
+          Promise.all([
+            this.#questions.saved,
+            this.#run.confirmLeases(),
+            outer?.stopUnlessRunner(),
+          ]),
+        );
         this.#run.stopIfFailed();
         try {
           this.#tasksAtWork += Number(isCalledTask);
           attempt.stopIfGivenUp();
-          const guarded = this.#guarded(task, attempt, config);
+          given ??= new Given(input, outer?.given);
+          const guarded = this.#guarded(task, attempt, given, config);
           return await asking(() => unhurried(attempt.watching(proc), input, guarded, signals));
         } catch (error) {
           throw isCalledTask && error === outer?.givenUpFor ? this.#abandoned(error) : error;
@@ -364,7 +378,8 @@ class Guard {
     return error;
   }
 
-  #guarded(task: Task, attempt: Attempt, config: RunnableConfig): RunnableConfig {
+  #guarded(task: Task, attempt: Attempt, given: Given, config: RunnableConfig): RunnableConfig {
+    attempt.given = given;
     const [{ configurable }, messages] = [config, [] as (() => void)[]];
     const gate = new ToolGate(this.#run, attempt);
     const tasks: Promise<unknown>[] = [];
@@ -382,13 +397,13 @@ class Guard {
       const isUpdated = this.#commands.rows.some(({ update }) => update.length > 0);
       const mayDiffer = isUpdated || input == null || isCommand(input);
       return [
-        attempt.refusable(() => calls.take("graph", names, [input], callee, mayDiffer)),
+        attempt.refusable(() => calls.take("graph", names, [input], given, callee, mayDiffer)),
         ...calls.inside,
       ];
     };
     const begin = async (func: unknown, name: string, input: unknown[], options: unknown) => {
       const callee = { ...currentOrigin(), func };
-      const slot = attempt.refusable(() => calls.take("task", [name], input, callee));
+      const slot = attempt.refusable(() => calls.take("task", [name], input, given, callee));
       scratchpad.callCounter = slot.number;
       try {
         // A retry is given the same result, which this attempt must not have changed.

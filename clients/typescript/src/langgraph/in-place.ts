@@ -50,8 +50,7 @@ export class EditsInPlace {
   save({ isLast = false } = {}): void {
     for (const [name, channel] of this.#fields()) {
       const [before = [], now] = [this.#parts.get(name), partsOf(channel.get())];
-      if (now.length === before.length && now.every((it, at) => Object.is(it, before[at])))
-        continue;
+      if (areSameParts(now, before)) continue;
       const stored = this.#stored.get(name);
       const value = isDelta(channel) ? channel.get() : channel.checkpoint();
       const isSound = !stored || (stored.version !== null && isSame(stored.value, value));
@@ -129,8 +128,12 @@ function editInDoubt(field: string, why: string): Rejected {
   );
 }
 
+export function areSameParts(one: unknown[], other: unknown[]): boolean {
+  return one.length === other.length && one.every((it, at) => Object.is(it, other[at]));
+}
+
 /** All that a value refers to. Comparing two such lists copies no string. */
-function partsOf(value: unknown): unknown[] {
+export function partsOf(value: unknown): unknown[] {
   const [parts, seen] = [[value], new Set<unknown>()];
   for (const it of parts) {
     if (typeof it !== "object" || it === null || seen.has(it)) continue;

@@ -21,6 +21,7 @@ import { answerInUse, type Commands, isSame } from "./commands.js";
 import { copyOf } from "./copies.js";
 import { digestOf } from "./digests.js";
 import { ancestors, isEdit } from "./edits.js";
+import type { Given } from "./given.js";
 import { withLegacyAnswer } from "./legacy.js";
 import { questionAbove } from "./peek.js";
 import type { Loop, Task } from "./private-types.js";
@@ -52,7 +53,8 @@ export interface Asker {
 const taskOf = (id: string): string => id.slice(0, 12);
 const nodeOf = (id: string): string => id.slice(12, 20);
 const nodeAndValueOf = (id: string): string => id.slice(12);
-const hex = (value: unknown, digits: number): string => `${digestOf(value)}`.slice(0, digits);
+const hex = (value: unknown, digits: number, given?: Given): string =>
+  `${digestOf(value, undefined, { rankOf: given?.rankOf })}`.slice(0, digits);
 
 /** One call of `interrupt`. */
 interface Asking {
@@ -67,6 +69,7 @@ interface Asking {
   /** The questions that its task had last asked. */
   shown: { id?: string; value?: unknown }[];
   taken: Set<string>;
+  given: Given | undefined;
 }
 
 /** Those of one call of a graph or a subgraph. */
@@ -131,7 +134,11 @@ export class Questions {
   }
 
   /** Gives a function through which each attempt of the task must run. */
-  prepare(task: Task, asker = (): Asker => ({})): <T>(attempt: () => Promise<T>) => Promise<T> {
+  prepare(
+    task: Task,
+    asker = (): Asker => ({}),
+    givenTo = (): Given | undefined => undefined,
+  ): <T>(attempt: () => Promise<T>) => Promise<T> {
     if (this.#commands.length === 0) return (attempt) => attempt();
     const configurable = Object(task.config.configurable);
     const { __pregel_scratchpad: scratchpad, checkpoint_ns: ns } = configurable;
@@ -155,9 +162,10 @@ export class Questions {
       const roostAsks = (next: number): void => {
         if (next < 0) return;
         const { tool, scope, passedOver = [], attempt: asks, isRacing } = asker();
+        const given = givenTo();
         for (const id of passedOver) taken.add(id);
         const idOf = (value: unknown): string => {
-          const what = hex([this.#key(value), tool, scope?.position], 32);
+          const what = hex([this.#key(value), tool, scope?.position], 32, given);
           for (let count = counts.get(what) ?? 0; ; count++) {
             const id = hex(place, 12) + node + hex([what, count], 12);
             counts.set(what, count + 1);
@@ -168,9 +176,10 @@ export class Questions {
         const seen = mayHaveAnswer ? questionAbove("roostAsks") : [];
         const [value] = seen ?? asks?.refusable(refuseUnseen) ?? refuseUnseen();
         const asked = mayHaveAnswer ? idOf(value) : undefined;
-        const asking = { place, counted, shown, taken, scope };
+        const asking = { place, counted, shown, taken, scope, given };
         const [id, answer, isOld] =
-          (asked && this.#answerTo({ ...asking, id: asked, value: this.#digest(value) })) || [];
+          (asked && this.#answerTo({ ...asking, id: asked, value: this.#digest(value, given) })) ||
+          [];
         if (!id && isRacing && !scope) for (const it of this.#commands) it.unused.clear();
         number = id ? 0 : unanswered.size;
         resume = { length: number };
@@ -208,8 +217,8 @@ export class Questions {
     return new Map(rows.flatMap((it) => Object.entries(it.answers)));
   }
 
-  #digest(value: unknown): string {
-    return hex(this.#key(value), 32);
+  #digest(value: unknown, given: Given | undefined): string {
+    return hex(this.#key(value), 32, given);
   }
 
   #mayAnswer(place: string, taken: Set<string>): boolean {
@@ -234,9 +243,9 @@ export class Questions {
   }
 
   /** An earlier release's id has no digest, and its value is stored only until the next question. */
-  #hasValue(id: string, { shown, value }: Asking): boolean {
+  #hasValue(id: string, { shown, value, given }: Asking): boolean {
     const last = shown.find((it) => it.id === id);
-    const digest = last && this.#digest(last.value);
+    const digest = last && this.#digest(last.value, given);
     const known = this.#commands.map((it) => it.keptValue(id, digest)).find(Boolean);
     return (digest ?? known ?? value) === value;
   }

@@ -27,6 +27,7 @@ from .._errors import Rejected
 from ._calls import Call, Calls, Kind, Slot, Tally
 from ._captures import callers_branch, captured_by, current_task, shared_by_branches
 from ._fingerprints import gist
+from ._given import Given
 from ._questions import Answers, Asker, Questions
 from ._rows import Rider
 from ._run import Run, current_attempt
@@ -73,7 +74,7 @@ class Attempt:
     outer: "Attempt | None"
     run: Run
     calls: Calls
-    given: Any
+    given: Given
     proc: Any
     answers: Answers = field(init=False)
     is_retry: bool = False
@@ -107,7 +108,7 @@ class Attempt:
             captured, branch = captured_by(callee, {*self._shared}), _branch.get()
             # A node's own line of code makes its calls in order, and may capture what varies.
             if values := [it for it in captured if type(it) is not CodeType]:
-                origin = gist([digest, branch and values], self.given)
+                origin = gist([digest, branch and values], self.given.value)
         branch = branch or (tool if is_racing else None)
         call = Call(kind, names, arguments, tool, at, has_answer, branch, callee, origin)
         with self.refusable():
@@ -201,11 +202,16 @@ class GuardedProc:
         stop_unless_runner(self.outer)
         stop_if_given_up(self.outer)
         run, configurable = self._run, config["configurable"]
+        # A retry is given what the attempt before it has made of the input.
+        if self.latest and self.latest.given.value is given:
+            own = self.latest.given
+        else:
+            own = Given(given, self.outer.given if self.outer else None)
         attempt = Attempt(
-            self._task_ns, self._clocks, self.outer, run, self._calls, given, self._proc
+            self._task_ns, self._clocks, self.outer, run, self._calls, own, self._proc
         )
         attempt.answers = Answers(
-            self._questions, attempt.asker, lambda it: self._calls.digest(run.question_key(it))
+            self._questions, attempt.asker, lambda it: self._calls.digest(run.question_key(it), own)
         )
 
         def call(*args: Any, **options: Any) -> Any:

@@ -6,6 +6,7 @@ result, the question or the answer of another. The saver therefore chooses the s
 the function and the arguments of the call that has it.
 """
 
+import functools
 import itertools
 import threading
 from collections import Counter, defaultdict
@@ -19,6 +20,7 @@ from langgraph.checkpoint.base import PendingWrite
 from .._errors import Rejected
 from ._captures import captured_by
 from ._fingerprints import fingerprint, gist, is_same
+from ._given import Given
 from ._rows import CALL, Rider
 
 Kind: TypeAlias = Literal["task", "graph"]
@@ -34,7 +36,8 @@ class Record(NamedTuple):
     names: list[str]
     """That of a function, or those of a subgraph's nodes. A new version may have other nodes."""
     digests: list[str]
-    """Of its arguments, and of the same with names in place of its caller's state."""
+    """Of its arguments, and of the same with names in place of its caller's state. If they hold an
+    error that has fields of its own, also of both without those, as a resume may load it."""
     twins: int
     """How many equal calls its attempt had made before it."""
     namesakes: int
@@ -122,18 +125,23 @@ class Calls:
         self._stored, self._saved = stored or {}, {**self._records}
         self._unclaimed = {**self._records}
 
-    def digest(self, value: Any) -> str:
+    def digest(self, value: Any, given: Given) -> str:
         """Of a question. All of that is shown, even what only a serializer that pickles saves."""
         objects: list[object] = []
-        digest = gist(value, None, self._managed, objects.append)
+        digest = gist(value, None, self._managed, objects.append, rank_of=given.rank_of)
         return digest + fingerprint(objects) if objects else digest
 
-    def take(self, tally: Tally, call: Call, own_input: Any) -> tuple[Slot, Rider]:
+    def take(self, tally: Tally, call: Call, given: Given) -> tuple[Slot, Rider]:
         """The rider must be saved with anything that is saved for the call."""
         kind, names, scoped = call.kind, call.names, [call.arguments, call.position]
         objects: list[object] = []
-        digest = gist(scoped, None, self._unsaved, objects.append)
-        digests = sorted({digest, gist(scoped, own_input, self._unsaved)})
+        of = functools.partial(gist, scoped, unsaved=self._unsaved, rank_of=given.rank_of)
+        named = functools.partial(of, given.value, changed=given.changed())
+        digest = of(note_object=objects.append)
+        digests = exact = sorted({digest, named()})
+        if (detailed := of(has_error_fields=True)) != digest:
+            exact = [detailed, named(has_error_fields=True)]
+            digests = sorted({*digests, *exact})
         settings = gist(call.callee, note_object=objects.append)
         objects = [part for it in objects for part in captured_by(it, set())]
         with self._lock:
@@ -147,7 +155,8 @@ class Calls:
             record = Record(names, digests, twins, namesakes, call.tool, is_ambiguous, call.origin)
             if self._is_order_unknown(tally, record) and not self._may_swap(record):
                 raise _in_doubt(names[0], "parallel branches gave it the same arguments")
-            slot = self._match(tally, kind, record) or self._rival(kind, record, call.arguments)
+            slot = self._match(tally, kind, record, exact)
+            slot = slot or self._rival(kind, record, call.arguments)
             free = ((kind, it) for it in itertools.count(position))
             slot = slot or next(it for it in free if it not in self._records)
             if slot in self._records:
@@ -191,11 +200,11 @@ class Calls:
         for digest in record.digests:
             self._by_digest[digest, record.twins].add(slot)
 
-    def _match(self, tally: Tally, kind: Kind, call: Record) -> Slot | None:
+    def _match(self, tally: Tally, kind: Kind, call: Record, digests: list[str]) -> Slot | None:
         """A retry leaves a call that is still running behind, so the highest slot is the one."""
         found = [
             (self._records[slot].names == call.names, slot)
-            for digest in call.digests
+            for digest in digests
             for slot in self._by_digest[digest, call.twins]
             if slot not in tally.slots and slot not in self.running
             if slot[0] == kind and _is_namesake(self._records[slot], call)

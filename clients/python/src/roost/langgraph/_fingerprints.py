@@ -32,6 +32,7 @@ _GENERATED_ID = re.compile(rb"lc_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _SETS = [["builtins", "set"], ["builtins", "frozenset"]]
 # The fields of a message that differ each time that it is made. Its tool calls count by their data.
 _INCIDENTAL = ("id", "response_metadata", "usage_metadata", "tool_calls")
+_WHOLE = ""
 _SCALARS = (
     str,
     bytes,
@@ -78,15 +79,25 @@ def gist(
     state: object = None,
     unsaved: Mapping[str, object] | None = None,
     note_object: Callable[[object], None] = lambda _: None,
+    *,
+    changed: Collection[Any] = (),
+    rank_of: Callable[[str | None], int] = lambda _: 0,
+    has_error_fields: bool = False,
 ) -> str:
     """A digest of the data in a call's arguments, which being saved and loaded does not change.
 
     It leaves out messages' ids, a node's config, and `unsaved` fields with those very values. It
     has only a name for `state` and for its collections, which a `Command` may since update. Of what
     is not data, such as a client, it has only the class, and gives the rest to `note_object`.
+
+    A name stands only for what the node was given, so the fields that it has `changed` count as
+    data. A message's rank stands for its id. Only with `has_error_fields` do an error's own fields
+    count, and such a digest does change when the error is saved and loaded.
     """
-    fields = state if isinstance(state, dict) else getattr(state, "__dict__", {})
-    names = {id(it): str(name) for name, it in [*fields.items(), ("", state)]}
+    fields = fields_of(state)
+    names = {id(it): str(name) for name, it in fields.items() if name not in changed}
+    if _WHOLE not in changed:
+        names[id(state)] = ""
 
     def is_unsaved(key: Any, value: object) -> bool:
         own = (unsaved or {}).get(key, is_unsaved)
@@ -102,7 +113,11 @@ def gist(
         if isinstance(it, _SCALARS):
             return str(bytes(it) if isinstance(it, bytearray) else it)
         if isinstance(it, BaseException):
-            return repr(it)
+            details = _own_fields(it) if has_error_fields else []
+            return (repr(it), details) if details else repr(it)
+        if it is state and id(it) in names and changed and id(it) not in around:
+            edits = {key: [fields[key]] if key in fields else [] for key in changed}
+            return "", data(edits, (*around, id(it)))
         if id(it) in names or id(it) in around:
             return names.get(id(it)), around.count(id(it)) and around.index(id(it))
         if _is_nodes_own(it):
@@ -118,7 +133,8 @@ def gist(
         if isinstance(it, BaseMessage) and it.type != "remove":
             calls = [[each["name"], each["args"]] for each in getattr(it, "tool_calls", ())]
             own = {key: each for key, each in it if key not in _INCIDENTAL}
-            return kind, data([own, calls], around, True)
+            parts = data([own, calls], around, True)
+            return (kind, parts, rank) if (rank := rank_of(it.id)) else (kind, parts)
         if isinstance(it, Mapping):
             return record(it)
         if isinstance(it, set | frozenset):
@@ -142,6 +158,18 @@ def gist(
         return kind, None
 
     return _digest(ascii(data(arguments, ())).encode())
+
+
+def fields_of(state: object) -> dict[Any, Any]:
+    """A state that has no fields, such as a list, is its own only one."""
+    return state if isinstance(state, dict) else getattr(state, "__dict__", {_WHOLE: state})
+
+
+def _own_fields(error: BaseException) -> list[tuple[str, Any]]:
+    """None if it holds more than plain values: with a response comes the id of its request."""
+    own = sorted(it for it in vars(error).items() if not it[0].startswith("__"))
+    is_plain = all(it is None or isinstance(it, str | int | float) for _, it in own)
+    return own if is_plain else []
 
 
 def _names_a_class(annotation: Any) -> bool:

@@ -32,7 +32,7 @@ _ATOMS = {str, bytes, int, float, bool, type(None)}
 _PLAIN = {dict, list, tuple}
 
 
-class _Parts:
+class Parts:
     """All that a value refers to. Comparing two of these copies no string."""
 
     def __init__(self, value: Any) -> None:
@@ -48,6 +48,9 @@ class _Parts:
                     self._parts += (
                         [*contents, *contents.values()] if type(contents) is dict else contents
                     )
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._parts)
 
     def __eq__(self, other: Any) -> bool:
         if self._sizes != other._sizes:
@@ -80,7 +83,7 @@ class EditsInPlace:
         self._is_current = False
         """It has looked since the last result."""
         self._edited: set[str] = set()
-        self._given: dict[str, tuple[Any, _Parts]] = {}
+        self._given: dict[str, tuple[Any, Parts]] = {}
         for task in loop.tasks.values():
             if task.path[0] == PUSH:
                 self.note_given(task.id, task.input)
@@ -90,12 +93,12 @@ class EditsInPlace:
 
         Nor is what a node has edited before it calls a `@task` a part of that task's result.
         """
-        self._given[task_id] = reach, _Parts(reach)
+        self._given[task_id] = reach, Parts(reach)
 
     def rows_for(self, task_id: str) -> Iterator[Rider]:
         """They must be saved with that task's result."""
         loop, given = self._loop, self._given.pop(task_id, None)
-        self._is_current = not given or _Parts(given[0]) != given[1]
+        self._is_current = not given or Parts(given[0]) != given[1]
         if self._is_current:
             ns = loop.config["configurable"].get("checkpoint_ns", "")
             for name, row in self._changes(self._look()).items():
@@ -120,7 +123,7 @@ class EditsInPlace:
                 loop._delta_channels_forced_snapshot.add(name)
         return bool(restored)
 
-    def _changes(self, now: dict[str, _Parts]) -> dict[str, list[Any]]:
+    def _changes(self, now: dict[str, Parts]) -> dict[str, list[Any]]:
         rows: dict[str, list[Any]] = {}
         for name in (name for name, it in now.items() if it != self._parts.get(name, it)):
             channel = self._loop.channels[name]
@@ -135,10 +138,10 @@ class EditsInPlace:
     def _version(self, name: str) -> str:
         return str(self._loop.checkpoint["channel_versions"].get(name))
 
-    def _look(self) -> dict[str, _Parts]:
+    def _look(self) -> dict[str, Parts]:
         """A new version of a trigger would start its nodes."""
         return {
-            name: _Parts(it.get())
+            name: Parts(it.get())
             for name, it in self._loop.channels.items()
             if name not in self._loop.trigger_to_nodes and not name.startswith("__pregel")
             if it.is_available() and not isinstance(it, UntrackedValue)

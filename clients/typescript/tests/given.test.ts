@@ -1,0 +1,139 @@
+// What a node has made of its state, and which of its messages it has picked, count in a call.
+
+import { AIMessage, HumanMessage } from "@langchain/core/messages";
+import {
+  Annotation,
+  Command,
+  interrupt,
+  MessagesAnnotation,
+  START,
+  StateGraph,
+  task,
+} from "@langchain/langgraph";
+import { expect, test, vi } from "vitest";
+import { newThread } from "./graphs.js";
+import { checkpointer } from "./shared-saver.js";
+
+const State = Annotation.Root({
+  ...MessagesAnnotation.spec,
+  payee: Annotation<string>(),
+  items: Annotation<object[]>(),
+  note: Annotation<unknown>(),
+});
+type Fields = typeof State.State;
+
+const only = (node: (state: Fields) => unknown) =>
+  new StateGraph(State)
+    .addNode("node", async (state) => {
+ await node(state);
+ return {};
+})
+    .addEdge(START, "node");
+
+/** Runs the node until it asks, and gives the code of the refusal of its answer, or else "done". */
+async function answered(node: (state: Fields) => unknown, input: Partial<Fields>, update?: Record<string, unknown>) {
+  const [graph, thread] = [only(node).compile({ checkpointer }), newThread()];
+  expect(await graph.invoke(input, thread)).toHaveProperty("__interrupt__");
+  return graph
+    .invoke(new Command({ resume: "yes", ...(update && { update }) }) as never, thread)
+    .then(
+      (state) => ("__interrupt__" in state ? "asked again" : "done"),
+      (error) => error.code ?? error,
+    );
+}
+
+const CODES = ["QUESTION_CHANGED", "CALL_CHANGED"];
+const look = task("look", (_: unknown) => 1);
+const use = async (value: unknown, code: string) =>
+  interrupt(code === "QUESTION_CHANGED" ? value : await look(value));
+
+// Each changes the state in place, and gives what is then passed on.
+const CHANGES: Record<string, (state: Fields, payee: string) => unknown> = {
+  "a field is set": (state, payee) => Object.assign(state, { payee }),
+  "a list grows": (state, payee) => state.items.push({ payee }) && state,
+  "that list is passed": (state, payee) => state.items.push({ payee }) && state.items,
+  "an item changes": (state, payee) => Object.assign(Object(state.items[0]), { payee }) && state,
+};
+
+test.for(Object.entries(CHANGES))(
+  "a state that is changed in place counts by that change: %s",
+  async ([, change]) => {
+    for (const [second, outcome] of [
+      ["ann", "done"],
+      ["bob", "CALL_CHANGED"],
+    ]) {
+      const [payees, pay] = [["ann", second], vi.fn((_: unknown) => "paid")];
+      const node = async (state: Fields) =>
+        interrupt(await task("pay", pay)(change(state, String(payees.shift()))));
+      const update = { note: "An update still changes no call." };
+      expect(await answered(node, { payee: "", items: [{}] }, update)).toBe(outcome);
+      expect(pay).toHaveBeenCalledTimes(1);
+    }
+  },
+);
+
+type Node = (state: Fields) => unknown;
+const inSubgraph = (options: object) => (node: Node) => {
+  const graph = only(node).compile(options);
+  return (state: Fields) => graph.invoke(state);
+};
+const PLACES: [string, (node: Node) => Node, string[]][] = [
+  ["a node", (node) => node, CODES],
+  ["a task", (node) => task("pick", node), CODES],
+  ["a subgraph", inSubgraph({}), CODES],
+  ["an unsaved subgraph", inSubgraph({ checkpointer: false }), ["QUESTION_CHANGED"]],
+];
+
+test.for(PLACES)("a thread's equal messages are told apart in %s", async ([, place, codes]) => {
+  for (const code of codes) {
+    for (const picks of [
+      [1, 1],
+      [0, 1],
+      [1, 0],
+    ]) {
+      const outcome = picks[0] === picks[1] ? "done" : code;
+      const node = place(({ messages }) => use(messages[Number(picks.shift())], code));
+      const messages = [new HumanMessage("Hello"), new HumanMessage("Hello")];
+      expect(await answered(node, { messages })).toBe(outcome);
+    }
+  }
+});
+
+test.for(CODES)("an answer may add the draft and another equal message: %s", async (code) => {
+  const [draft, ok] = [
+    new AIMessage({ content: "Sent.", id: "draft" }),
+    () => new HumanMessage("ok"),
+  ];
+  const node: Node = ({ messages }) => use([messages[1], draft], code);
+  expect(await answered(node, { messages: [ok(), ok()] }, { messages: [draft, ok()] })).toBe(
+    "done",
+  );
+});
+
+const declined = (fields: object) => Object.assign(new Error("Declined"), fields);
+
+test("an error's own fields count in a call", async () => {
+  const accounts = [1, 1, 1, 2];
+  const node = () => use(declined({ account: accounts.shift() }), "CALL_CHANGED");
+  expect([await answered(node, { note: 0 }), await answered(node, { note: 0 })]).toEqual([
+    "done",
+    "CALL_CHANGED",
+  ]);
+});
+
+// Each gives its value in the first run and in the second. None is a change that its program meant.
+const UNMEANT: Record<string, (state: Fields, run: number) => unknown> = {
+  "an error of the state": ({ note }) => [note],
+  "an error that a task returns": () => task("fail", () => [declined({ account: 1 })])(),
+  "an error with a response": (_, requestId) => declined({ headers: new Headers(), requestId }),
+  "a message with a new id": (_, run) => new HumanMessage({ content: "Hello", id: `m${run}` }),
+  "a mapping that is filled as calls end": (_, run) => (run ? { a: 0, b: 0 } : { b: 0, a: 0 }),
+};
+
+test.for(Object.entries(UNMEANT))("a sound node's runs may differ in %s", async ([, value]) => {
+  for (const code of CODES) {
+    let runs = 0;
+    const node: Node = async (state) => use(await value(state, runs++), code);
+    expect(await answered(node, { note: declined({ account: 1 }) })).toBe("done");
+  }
+});
