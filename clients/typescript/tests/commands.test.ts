@@ -499,6 +499,37 @@ test("a command for another message is no repeat", async () => {
   expect((await graph.getState(thread)).values.messages).toMatchObject([{ id: "c" }]);
 });
 
+test.for([undefined, "yes"])(
+  "nor is the same edit of another message, with the answer %s",
+  async (resume) => {
+    const model = () => {
+      if (resume) interrupt("Go on?");
+      throw new Error("too long");
+    };
+    const graph = new StateGraph(MessagesAnnotation)
+      .addNode("model", model)
+      .addEdge(START, "model")
+      .compile({ checkpointer });
+    const thread = newThread();
+    const messages = [..."abc"].map((id) => new HumanMessage({ id, content: id }));
+    await graph.invoke({ messages }, thread).catch(() => {});
+    // The last two are a new message and its repeat, which is built anew.
+    for (const id of ["a", "b", undefined, undefined]) {
+      const update = { messages: [new HumanMessage({ id, content: id ? "cut" : "new" })] };
+      await expect(graph.invoke(new Command({ resume, update }) as never, thread)).rejects.toThrow(
+        "too long",
+      );
+    }
+    const { values } = await graph.getState(thread);
+    expect(values.messages.map((it: HumanMessage) => it.content)).toEqual([
+      "cut",
+      "cut",
+      "c",
+      "new",
+    ]);
+  },
+);
+
 test("a message that is added after an overwrite keeps its id", async () => {
   const graph = new StateGraph(MessagesAnnotation)
     .addNode("ask", () => interrupt(1) && interrupt(2) && interrupt(3) && {})

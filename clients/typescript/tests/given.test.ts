@@ -25,13 +25,17 @@ type Fields = typeof State.State;
 const only = (node: (state: Fields) => unknown) =>
   new StateGraph(State)
     .addNode("node", async (state) => {
- await node(state);
- return {};
-})
+      await node(state);
+      return {};
+    })
     .addEdge(START, "node");
 
 /** Runs the node until it asks, and gives the code of the refusal of its answer, or else "done". */
-async function answered(node: (state: Fields) => unknown, input: Partial<Fields>, update?: Record<string, unknown>) {
+async function answered(
+  node: (state: Fields) => unknown,
+  input: Partial<Fields>,
+  update?: Record<string, unknown>,
+) {
   const [graph, thread] = [only(node).compile({ checkpointer }), newThread()];
   expect(await graph.invoke(input, thread)).toHaveProperty("__interrupt__");
   return graph

@@ -11,9 +11,10 @@ import { Command, GraphInterrupt, type Send, START } from "@langchain/langgraph"
 import { type PendingWrite, TASKS } from "@langchain/langgraph-checkpoint";
 import { Conflict, Rejected } from "../errors.js";
 import { copyOf } from "./copies.js";
-import { digestOf } from "./digests.js";
+import { digestOf, isMessage } from "./digests.js";
 import { ancestors, isEdit } from "./edits.js";
 import { legacyUpdates } from "./legacy.js";
+import { partsOf } from "./parts.js";
 import { type Loop, NULL_TASK_ID, RESUME } from "./private-types.js";
 import { Revision } from "./revisions.js";
 import { COMMAND, openQuestions, type Row, rowsOf, rowThatAnswers } from "./rows.js";
@@ -75,7 +76,7 @@ export class Commands {
       return;
     }
     const given = this.#writesOf(command);
-    if (resume == null && (await this.#hasBegunRun(digestOf(given)))) {
+    if (resume == null && (await this.#hasBegunRun(given))) {
       loop.input = null;
       return takeInput();
     }
@@ -125,16 +126,14 @@ export class Commands {
   }
 
   /** Whether a `Command` with this update and no answer began a run that has not ended or paused. */
-  async #hasBegunRun(digest: string | undefined): Promise<boolean> {
+  async #hasBegunRun(writes: PendingWrite[]): Promise<boolean> {
     const loop = this.#loop;
     if (this.rows.length > 0 || this.#open.length > 0 || dueNodes(loop).length === 0) return false;
     let { source } = loop.checkpointMetadata;
     for await (const step of ancestors(loop, (it) => !isEdit(it))) {
       const last = [...rowsOf(step.pendingWrites ?? []).values()].at(-1);
       if (source === "input" || last) {
-        return (
-          source === "input" && last?.questions.length === 0 && last.update.includes(`${digest}`)
-        );
+        return source === "input" && last?.questions.length === 0 && this.#repeats(writes)(last);
       }
       source = step.metadata?.source ?? source;
     }
@@ -189,8 +188,9 @@ export class Commands {
       );
     }
     if (!digest) return writes;
-    Object.assign(row, { update: [digest], nodes: dueNodes(loop).join() });
-    const hasSameUpdate = (it: Row): boolean => it.update.includes(digest);
+    const messages = messagesIn(writes).map(digestWithId);
+    Object.assign(row, { update: [digest], messages, nodes: dueNodes(loop).join() });
+    const hasSameUpdate = this.#repeats(writes);
     const hasSameQuestions = (it: Row): boolean =>
       row.questions.length > 0
         ? it.questions.some((id) => row.questions.includes(id))
@@ -228,6 +228,19 @@ export class Commands {
       );
     }
     return writes;
+  }
+
+  /**
+   * Says of a row whether these writes are its update again. A message that is built anew has a new id,
+   * so ids do not count, unless they name a message of the thread and so say which one is edited.
+   */
+  #repeats(writes: PendingWrite[]): (row: Row) => boolean {
+    const channels = writes.map(([name]) => this.#loop.channels[name]);
+    const known = messagesIn(channels.map((it) => it?.isAvailable() && it.get()));
+    const [digest, ids] = [`${digestOf(writes)}`, new Set(known.map(({ id }) => id))];
+    const edits = messagesIn(writes).filter(({ id }) => ids.has(id));
+    return ({ update, messages }) =>
+      update.includes(digest) && edits.every((it) => messages?.includes(digestWithId(it)) ?? true);
   }
 
   #writesOf({ goto, update }: Command): PendingWrite[] {
@@ -377,6 +390,16 @@ function questionChanged(): Rejected {
       "update. If a question holds a time, a random id or a model's draft, compute that in a task, " +
       "or leave it out of the comparison with the saver's option questionKey",
   );
+}
+
+function messagesIn(value: unknown): { id?: unknown }[] {
+  return partsOf(value)
+    .filter(isMessage)
+    .filter(({ id }) => id != null);
+}
+
+function digestWithId(message: { id?: unknown }): string {
+  return `${digestOf([message.id, message])}`;
 }
 
 function emptyRow(): Row {

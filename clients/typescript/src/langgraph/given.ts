@@ -1,7 +1,7 @@
 /** A task's input as it was before the task began, which a resume is given too. No I/O. */
 
 import { digestOf, isMessage } from "./digests.js";
-import { areSameParts, partsOf } from "./in-place.js";
+import { areSameParts, partsOf } from "./parts.js";
 
 export class Given {
   readonly #value: unknown;

@@ -13,6 +13,7 @@ import type { CheckpointPendingWrite } from "@langchain/langgraph-checkpoint";
 import { Rejected } from "../errors.js";
 import { addsUp, isSame } from "./commands.js";
 import { copyOf } from "./copies.js";
+import { areSameParts, partsOf } from "./parts.js";
 import {
   type Channel,
   type Graph,
@@ -126,28 +127,4 @@ function editInDoubt(field: string, why: string): Rejected {
     `a node edited ${field} in place before the run stopped, and ${why}; return changes from ` +
       "nodes, and set that whole field with updateState, by an Overwrite if it has a reducer",
   );
-}
-
-export function areSameParts(one: unknown[], other: unknown[]): boolean {
-  return one.length === other.length && one.every((it, at) => Object.is(it, other[at]));
-}
-
-/** All that a value refers to. Comparing two such lists copies no string. */
-export function partsOf(value: unknown): unknown[] {
-  const [parts, seen] = [[value], new Set<unknown>()];
-  for (const it of parts) {
-    if (typeof it !== "object" || it === null || seen.has(it)) continue;
-    seen.add(it);
-    // An error's message is saved, but is not enumerable.
-    if (it instanceof Error) parts.push(it.message);
-    if (it instanceof Date) parts.push(it.getTime());
-    else if (ArrayBuffer.isView(it))
-      parts.push(Buffer.from(it.buffer, it.byteOffset, it.byteLength).toString("latin1"));
-    else if (it instanceof Map || it instanceof Set)
-      it.forEach((each, key) => void parts.push(key, each));
-    else for (const key in it) parts.push(key, Object(it)[key]);
-    // Where its parts end, or an item that moves to the next collection would change nothing.
-    parts.push(Array.isArray(it) && it.length, parts.length);
-  }
-  return parts;
 }

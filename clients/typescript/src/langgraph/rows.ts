@@ -25,6 +25,8 @@ export interface Row {
   reach: "next" | null;
   /** The digest of its `update` and `goto`, if it has either. */
   update: string[];
+  /** Digests of that update's messages, each with its id. An earlier release kept none. */
+  messages?: string[];
   /** The nodes that were due, and a digest of what the update left in fields that accumulate. */
   nodes: string | null;
   left: string | null;
