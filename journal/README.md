@@ -200,6 +200,7 @@ When you add a file, add its line here.
 - [testers-after-76f49bab](testers-after-76f49bab.md): The same for the testers after those.
 - [testers-after-0629eded](testers-after-0629eded.md): The same for the round's last testers.
 - [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
+- [leads-on-the-savers](leads-on-the-savers.md): Which of the older leads on the savers and the clients were real, and which are gone.
 - [stopped-turns](stopped-turns.md): What judges a saver on a turn that is stopped.
 - [catalogue](catalogue.md): What vouches for a record, and what that costs a wake.
 - [earlier-homes](earlier-homes.md): What vouches for it in the seconds before the catalogue does, with no write.

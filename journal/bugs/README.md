@@ -10,6 +10,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | bug | kind | what went wrong |
 |---|---|---|
 | [answer_reaches_changed_question](answer_reaches_changed_question.md) | wrong answer | An answer went to a question whose value had changed (fixed in part) |
+| [async_waits_lock_out_writes](async_waits_lock_out_writes.md) | hang (N61) | Idle waits take all of a Python client's connections |
 | [azure_listing_drops_dots](azure_listing_drops_dots.md) | broken promise (D41) | On Azure, a node's listing may show a name without its final dots |
 | [backup_misses_a_rename](backup_misses_a_rename.md) | lost data | A database that was renamed during a backup was in it under neither name (fixed in part) |
 | [backup_refused](backup_refused.md) | wrong answer | Some exports could not be imported (fixed in part) |
@@ -17,7 +18,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) (fixed in part) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) (fixed in part) |
 | [call_changed_outlasts_edit](call_changed_outlasts_edit.md) | needless refusal | `CALL_CHANGED` in a subgraph that remembers outlasts the edit that its message advises |
-| [changed_state_gets_old_result](changed_state_gets_old_result.md) | wrong answer | A task that is given a state which was changed in place gets the result for another change |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
 | [cold_start_late](cold_start_late.md) | broken promise (P5) | After a restart of every node, databases with layers are late |
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost |
@@ -48,10 +48,11 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [hard_link_hides_wal](hard_link_hides_wal.md) | lost data | An import by a hard link dropped the commits in a WAL file (guarded) |
 | [hot_key_waited_26_s](hot_key_waited_26_s.md) | broken promise (P5, D50) | A busy database once waited 26 s after its home had rejoined |
 | [idle_node_refuses_search_fork](idle_node_refuses_search_fork.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | An idle small node cannot fork an FTS4 database that it made (fixed in part) |
-| [ids_and_errors_pass_for_equal](ids_and_errors_pass_for_equal.md) | wrong answer | A question or a call that changes only in a message's id or an error's fields is taken for the same |
+| [ids_and_errors_pass_for_equal](ids_and_errors_pass_for_equal.md) | wrong answer | A question or a call that changes only in a message's id or an error's fields is taken for the same (fixed in part) |
 | [import_starves_its_own_probe](import_starves_its_own_probe.md) | needless refusal | A long check that holds much memory ends its own keyed import |
 | [job_rebuild_leaves_orphans](job_rebuild_leaves_orphans.md) | wrong answer | A job that rebuilt a parent with foreign keys on committed orphans |
 | [js_replayed_edit_pays_twice](js_replayed_edit_pays_twice.md) | wrong answer | A resume that names an edit's checkpoint paid again on the old "yes" |
+| [js_slow_upload_never_ends](js_slow_upload_never_ends.md) | hang (N62) | A large statement on a slow link is broken off again and again |
 | [keys_lost_with_damage](keys_lost_with_damage.md) | wrong answer | A repeat applied again once its damaged database had been restored or deleted (fixed; open in that a reply that the damage destroyed cannot be given again) (fixed in part) |
 | [killed_start_leaves_placeholders](killed_start_leaves_placeholders.md) | leak (D60) | A node that dies as it starts leaves its ring in the bucket |
 | [large_fleet_collapses](large_fleet_collapses.md) | hang (P5, D70) | A hundred nodes that share full cores with their store get nothing done |
@@ -132,6 +133,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [tokens_outgrow_node](tokens_outgrow_node.md) | broken promise (D68) | Expired tokens fill a node |
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (fixed for a living worker) |
+| [transaction_waits_25_s_for_frozen_node](transaction_waits_25_s_for_frozen_node.md) | broken promise (P5) | A transaction takes 25 s to leave a frozen node |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [uncounted_sql_holds_a_thread](uncounted_sql_holds_a_thread.md) | broken promise (D29) | Work inside one of SQLite's instructions cannot be stopped |
 | [unexplained_stalls](unexplained_stalls.md) | hang | Three runs stalled for no known reason |
@@ -144,6 +146,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [vacuum_gives_no_room_back](vacuum_gives_no_room_back.md) | broken promise (D75) | `VACUUM` fails above 64 MiB |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
+| [wait_is_not_retried_past_deadline](wait_is_not_retried_past_deadline.md) | broken promise (D116) | With a short deadline, a wait fails at one node's restart |
 | [wait_lets_database_sleep](wait_lets_database_sleep.md) | broken promise | A wait does not keep its database awake |
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
@@ -185,6 +188,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [backup_record_silently_wins](backup_record_silently_wins.md) | lost data | The advice for a lost record dropped acknowledged commits |
 | [backup_voids_quarantine](backup_voids_quarantine.md) | other broken promise | A restored fleet ran SQL that it showed as held |
 | [backup_withholds_sound_source](backup_withholds_sound_source.md) | lost data | A damaged fork stopped the backup of its sound source, and of all deletions |
+| [bad_argument_loses_transaction](bad_argument_loses_transaction.md) | lost transaction (N32, D91) | One bad argument lost a whole transaction |
 | [bad_keys_file_keeps_old_keys](bad_keys_file_keeps_old_keys.md) | security | A removed key stayed in force |
 | [bare_name_wins](bare_name_wins.md) | wrong error | The order of named arguments decided whether they were refused |
 | [begin_readonly](begin_readonly.md) | broken promise (stock clients work unchanged) | The stock Rust client's read-only transaction always failed |
@@ -198,12 +202,15 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
 | [cancelled_task_fails_its_save](cancelled_task_fails_its_save.md) | wrong error | A run that timed out raised `RuntimeError` in place of `TimeoutError` |
+| [cancelled_transaction_stays_open](cancelled_transaction_stays_open.md) | broken promise (D91) | A block could leave its transaction open on the node |
+| [changed_state_gets_old_result](changed_state_gets_old_result.md) | wrong answer | A task that was given a state which was changed in place got the result for another change |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
 | [check_all_spreads_damage](check_all_spreads_damage.md) | lost data | `backup --check-all` destroyed the only sound copy of a part |
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
 | [checkpoint_refuses_writer](checkpoint_refuses_writer.md) | broken promise (P6) | A calm tenant's writes got 429 while its database was checkpointed |
 | [checkpoint_with_holes](checkpoint_with_holes.md) | lost data | A run that went on through a prune or a deletion saved checkpoints that lacked channels |
 | [chosen_durability_runs_ahead](chosen_durability_runs_ahead.md) | wrong answer | Under "async" or "exit", nodes acted on state that was not saved |
+| [clear_after_compaction_removes_turn](clear_after_compaction_removes_turn.md) | lost data | After a compaction, a session removed a turn that it had shown to nobody |
 | [clear_finished_twice](clear_finished_twice.md) | lost data | Two callers that both finish one clear of a session could erase a turn between them |
 | [clock_step_ends_keys_lost](clock_step_ends_keys_lost.md) | wrong answer | After a repair by a node with a slow clock, a keyed write applied twice |
 | [closed_events_drop_saves](closed_events_drop_saves.md) | lost data | Closing a stream of LangGraph events neither waited for its last saves nor raised their failure |
@@ -399,7 +406,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_finished_thread_update_erased](js_finished_thread_update_erased.md) | lost data | A second `Command` to a finished thread erased the first one's update |
 | [js_given_up_attempt_goes_on](js_given_up_attempt_goes_on.md) | wrong answer | An attempt that had timed out went on to pay |
 | [js_import_cut_while_moving](js_import_cut_while_moving.md) | broken promise | A slow import was cut off while it made progress |
+| [js_large_integer_sent_as_real](js_large_integer_sent_as_real.md) | wrong answer | TypeScript sent a whole number of 2⁵³ or more as a `REAL` |
 | [js_late_answer_erases_first_update](js_late_answer_erases_first_update.md) | lost data | A late answer's update replaced that of the answer which counted |
+| [js_late_commands_pass_for_one](js_late_commands_pass_for_one.md) | lost data | The same edit of another message was dropped as a repeat |
 | [js_late_turn_joins_its_run](js_late_turn_joins_its_run.md) | broken promise | A turn that a node's promise began after its run joined that run |
 | [js_latest_command_loses](js_latest_command_loses.md) | wrong answer | A repeated `Command` lost to the one before it |
 | [js_minifier_renames_errors](js_minifier_renames_errors.md) | broken promise | In a minified bundle, an error's `name` was wrong |
@@ -419,6 +428,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_task_error_replaced](js_task_error_replaced.md) | wrong answer | A task's error reached its caller as an abort |
 | [js_task_takes_answer_for_unshown_question](js_task_takes_answer_for_unshown_question.md) | wrong answer | A task's question, which nobody had seen, took a plain answer |
 | [js_transaction_outlives_rollback](js_transaction_outlives_rollback.md) | wrong answer | Half of an `@libsql/client` transaction committed after a trigger had rolled it back |
+| [js_unsaved_subgraph_outlives_lease](js_unsaved_subgraph_outlives_lease.md) | broken promise | A replaced worker went on with a subgraph that is never saved |
 | [js_update_after_overwrite_is_dropped](js_update_after_overwrite_is_dropped.md) | lost data | After one `Command`'s `Overwrite`, later additions were dropped |
 | [js_yes_to_neighbour_replaces_a_no](js_yes_to_neighbour_replaces_a_no.md) | wrong answer | A plain answer to one question replaced another's |
 | [keyed_write_dropped_at_owner](keyed_write_dropped_at_owner.md) | hang | A keyed write was dropped when its client hung up on the owner itself |
@@ -469,6 +479,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [needless_cell](needless_cell.md) | lost data, hang | One bit in the label of an old segment stopped all of a dead node's databases |
 | [negative_limit_hides_session](negative_limit_hides_session.md) | lost data | A limit of -1 hid the whole session |
 | [neighbours_refused](neighbours_refused.md) | broken promise (P6) | Beside greedy tenants, a calm tenant's small commits got 429 |
+| [nested_lease_drops_fence](nested_lease_drops_fence.md) | lost data | A second fence silently replaced a handle's first |
 | [nested_saves_count_in_timeout](nested_saves_count_in_timeout.md) | wrong answer | A stall timed out the node that called a task or a subgraph |
 | [new_answer_gets_old_results](new_answer_gets_old_results.md) | wrong answer | A new answer was given what tasks had done for the old one |
 | [new_secret_hides_databases](new_secret_hides_databases.md) | wrong answer | Replacing an upgraded fleet's secret made every database look empty |
@@ -491,6 +502,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [open_transaction_called_done](open_transaction_called_done.md) | lost data | A script that an older owner rolled back exited 0 |
 | [operators_outgrow_the_node](operators_outgrow_the_node.md) | crash, security | Thousands of an admin token's requests took a node to four times its `--memory-mb` |
 | [orphan_subgraph_takes_approval](orphan_subgraph_takes_approval.md) | wrong answer | A dead run's subgraph took the approval of an earlier question |
+| [other_threads_graph_outlives_lease](other_threads_graph_outlives_lease.md) | broken promise | A replaced worker went on with a sub-agent that had another thread |
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
 | [overtaken_subgraph_takes_approval](overtaken_subgraph_takes_approval.md) | lost data | A refused run's subgraph took another run's approval |
 | [overtaken_tasks_go_on](overtaken_tasks_go_on.md) | broken promise (N66) | An overtaken run went on starting tasks |
