@@ -162,6 +162,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [adoption_revives_cut_off_tokens](adoption_revives_cut_off_tokens.md) | security | An adopted copy forgot which tokens its original had cut off |
 | [alter_breaks_vector_index](alter_breaks_vector_index.md) | broken promise | `ALTER COLUMN` left an empty table that took no row |
 | [alter_column_breaks_foreign_key](alter_column_breaks_foreign_key.md) | wrong answer | `ALTER COLUMN` converted a key, and parted children from their parents |
+| [alter_leaves_contentless_search](alter_leaves_contentless_search.md) | wrong answer | After `ALTER COLUMN`, a search for a deleted row found another |
 | [alter_leaves_search_stale](alter_leaves_search_stale.md) | wrong answer | `ALTER COLUMN` changed a search table's content behind its index |
 | [alter_real_column](alter_real_column.md) | wrong answer | `ALTER COLUMN` turned 3.0 into 3 |
 | [alter_refuses_qualified_check](alter_refuses_qualified_check.md) | broken promise | `ALTER COLUMN` refused `CHECK (t.age > 0)` |

@@ -10,4 +10,4 @@
 
 **Test.** `tests/repro/alter_leaves_search_stale.py`, the engine's `differential_alter.rs`, and `a_text_that_a_search_table_has_indexed_is_not_changed_behind_its_back`.
 
-**Cost.** Two scans of that content. A table that only triggers fill, a search table included, keeps the old values, as after a rebuild in stock SQLite.
+**Cost.** Two scans of that content. A table that only triggers fill, a search table included, keeps the old values, as after a rebuild in stock SQLite. That [broke a contentless one](alter_leaves_contentless_search.md).

@@ -207,6 +207,34 @@ async fn a_text_that_a_search_table_has_indexed_is_not_changed_behind_its_back()
 }
 
 #[tokio::test]
+async fn a_text_that_a_contentless_search_table_may_have_indexed_is_not_changed_either() {
+    let alter = "ALTER TABLE t ALTER COLUMN x TO x INTEGER";
+    let feed = "TRIGGER feed AFTER DELETE ON t BEGIN \
+        INSERT INTO s (s, rowid, words) VALUES ('delete', old.id, old.x); END";
+    for (module, trigger, is_refused) in [
+        ("fts5(words, content = '')", format!("CREATE {feed}"), true),
+        ("fts5(words, content = absent)", format!("CREATE {feed}"), true),
+        ("fts5(words, content = '')", format!("CREATE TEMP {feed}"), true),
+        ("fts5(X, content = '')", String::new(), true),
+        ("fts4(x, content=\"\")", String::new(), true),
+        ("fts5(words, content = '')", String::new(), false),
+        ("fts5(x)", String::new(), false),
+    ] {
+        let mut client = client_after(&format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT); INSERT INTO t VALUES (1, '007');
+            CREATE VIRTUAL TABLE s USING {module}; {trigger}"
+        ))
+        .await;
+        if is_refused {
+            assert!(client.error_of(alter).await.contains("search table s "), "{module}");
+            assert_eq!(client.sql("SELECT quote(x) FROM t").await, "'007'");
+            client.all_ok(&["UPDATE t SET x = 7"]).await;
+        }
+        assert_eq!(client.all(&[alter, "SELECT quote(x) FROM t"]).await, ["", "7"], "{module}");
+    }
+}
+
+#[tokio::test]
 async fn a_conversion_may_not_part_a_child_from_its_parent() {
     const CHILD: &str = "ALTER TABLE c ALTER COLUMN k TO k INTEGER";
     const PARENT: &str = "ALTER TABLE p ALTER COLUMN k TO k TEXT UNIQUE";
