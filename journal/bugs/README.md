@@ -70,6 +70,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [many_threads_outgrow_node](many_threads_outgrow_node.md) | broken promise (D68, and P6 under a container's limit) | Large commits take a small node with many threads past `--memory-mb` |
 | [mapping_order_passes_for_equal](mapping_order_passes_for_equal.md) | wrong answer | A question or a call that changes only in the order of a mapping is taken for the same |
 | [marks_missed](marks_missed.md) | a missed mark of speed | Two workloads miss their marks of 4 s |
+| [merged_index_outgrows_quota](merged_index_outgrows_quota.md) | needless refusal | A merged search index can need more pages than its parts |
 | [mikroorm_cannot_update](mikroorm_cannot_update.md) | needless refusal | MikroORM can insert, but not update |
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
@@ -294,6 +295,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [expired_token_is_kept](expired_token_is_kept.md) | other broken promise | A node kept credentials that the store refused |
 | [export_from_bucket_gives_up](export_from_bucket_gives_up.md) | other broken promise | A command gave up on a sound bucket after 5 s |
 | [export_never_ends](export_never_ends.md) | hang | Beside a busy node, `export --bucket` and `verify` could read its log for ever |
+| [export_outgrows_quota](export_outgrows_quota.md) | lost data | An export with a search index was too large to be imported again |
 | [exports_keep_history](exports_keep_history.md) | broken promise | Exports that followed each other kept deleted rows for an hour |
 | [failed_alter_hides_index](failed_alter_hides_index.md) | wrong answer | A failed `ALTER COLUMN` hid a unique index from its stream (fixed, before any release had it) |
 | [failed_batch_applies](failed_batch_applies.md) | wrong answer | A batch was reported as rolled back, and an earlier copy of it then committed |

@@ -11,3 +11,4 @@
 **Tests.** `fork_outgrows_its_source.py` and `a_purged_fork_is_no_larger_than_its_source_and_keeps_its_rowids`.
 
 **Cost.** A second scratch file. A node whose disk has no room for it purges in memory, and that copy keeps its free pages.
+Both ended when [moving the copy's last pages](export_outgrows_quota.md) took the place of the `VACUUM`.

@@ -54,7 +54,10 @@ pub use caller::{Admitted, Caller, Particulars, Signer, Subject};
 pub use database::{Database, Withheld};
 pub use engine::Engine;
 pub use error::{BadRequest, Closed, ExecuteError};
-pub use export::{Eraser, PURGE_SETTINGS, PurgeBy, PurgeError, may_have_timers, needs_purge};
+pub use export::{
+    Eraser, PURGE_SETTINGS, PurgeBy, PurgeError, ROOT_PAGES, ShortenError, may_have_timers,
+    needs_purge, shorten,
+};
 pub use fiber::Recycler;
 pub use fiber::crash::report_crash_with;
 pub use fiber::prefetch::prefetch;

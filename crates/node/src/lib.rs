@@ -65,8 +65,9 @@ pub use inspector::{
 pub use policy::quarantine::{CrashExit, ListedCrash};
 pub use request::{Damaged, Description, Extent, Failure, KeyStamp, ReadMode, Request, Response};
 pub use roost_engine::{
-    Admitted, Caller, Course, Eraser, PURGE_SETTINGS, Particulars, PurgeBy, Signer, Subject, Timer,
-    baton_holds_connection, initialize_sqlite, needs_purge,
+    Admitted, Caller, Course, Eraser, Limits, PURGE_SETTINGS, Particulars, PurgeBy, ROOT_PAGES,
+    ShortenError, Signer, Spool, Subject, Timer, baton_holds_connection, initialize_sqlite,
+    needs_purge, shorten,
 };
 pub use roost_protocol::leases::Leasing;
 pub use roost_protocol::retention::Retention;

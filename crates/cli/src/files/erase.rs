@@ -5,26 +5,68 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use futures::future::{BoxFuture, ready};
 use roost_format::{PAGE_BYTES, Page};
-use roost_node::{Eraser, PURGE_SETTINGS, PurgeBy, needs_purge};
+use roost_node::{
+    Eraser, Limits, PURGE_SETTINGS, PurgeBy, ROOT_PAGES, ShortenError, Spool, needs_purge, shorten,
+};
 use rusqlite::Connection;
 
-/// After SQLite's error the file may be half changed, and must be read again.
-pub async fn purge(file: &File, path: &Path, by: PurgeBy) -> io::Result<rusqlite::Result<()>> {
-    let read_page = async |number| read(file, number);
-    if !needs_purge(&read(file, 1)?, page_count(file)?, read_page).await? {
+/// The inner error says why the file cannot be purged. It may then be half changed, and must be read again.
+pub async fn purge(file: &File, path: &Path, by: PurgeBy) -> io::Result<Result<(), String>> {
+    let (read_page, pages_before) = (async |number| read(file, number), page_count(file)?);
+    if !needs_purge(&read(file, 1)?, pages_before, read_page).await? {
         return Ok(Ok(()));
     }
     let path = path.to_owned();
-    Ok(tokio::task::spawn_blocking(move || run_plan(&path, by)).await?)
+    let roots = match tokio::task::spawn_blocking(move || run_plan(&path, by, pages_before)).await?
+    {
+        Ok(roots) => roots,
+        Err(error) => return Ok(Err(error.to_string())),
+    };
+    match shorten(&mut Pages(file), pages_before, &roots).await {
+        Ok(page_count) if offset(page_count + 1) > Limits::default().database_bytes => {
+            Ok(Err("the file would be too large to import".into()))
+        }
+        Ok(page_count) => file.set_len(offset(page_count + 1)).map(Ok),
+        Err(ShortenError::Io(error)) => Err(error),
+        Err(damaged) => Ok(Err(damaged.to_string())),
+    }
 }
 
-fn run_plan(path: &Path, by: PurgeBy) -> rusqlite::Result<()> {
+/// Returns the rows of [`ROOT_PAGES`].
+fn run_plan(path: &Path, by: PurgeBy, pages_before: u32) -> rusqlite::Result<Vec<String>> {
     let sqlite = Connection::open(path)?;
     sqlite.execute_batch(&PURGE_SETTINGS.join(";"))?;
-    let mut plan = sqlite.prepare(by.plan())?;
-    let purges: Vec<String> = plan.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-    purges.iter().try_for_each(|purge| sqlite.execute_batch(purge))
+    let texts = |query| -> rusqlite::Result<Vec<String>> {
+        sqlite.prepare(query)?.query_map([], |row| row.get(0))?.collect()
+    };
+    texts(by.plan())?.iter().try_for_each(|purge| sqlite.execute_batch(purge))?;
+    let page_count: u32 = sqlite.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    if let growth @ 1.. = page_count.saturating_sub(pages_before) {
+        sqlite.pragma(None, "incremental_vacuum", growth, |_| Ok(()))?;
+    }
+    texts(ROOT_PAGES)
+}
+
+struct Pages<'a>(&'a File);
+
+impl Spool for Pages<'_> {
+    fn len_bytes(&self) -> u64 {
+        self.0.metadata().map_or(0, |it| it.len())
+    }
+
+    fn has_failed(&self) -> bool {
+        false
+    }
+
+    fn read<'a>(&'a mut self, offset: u64, out: &'a mut [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(ready(self.0.read_exact_at(out, offset)))
+    }
+
+    fn write<'a>(&'a mut self, offset: u64, bytes: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(ready(self.0.write_all_at(bytes, offset)))
+    }
 }
 
 pub async fn erase_unused_bytes(file: &File) -> io::Result<()> {

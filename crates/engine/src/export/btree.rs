@@ -10,6 +10,11 @@ pub type PageBytes = [u8; PAGE_BYTES];
 /// Page 1 begins with the file's header.
 const FILE_HEADER_BYTES: usize = 100;
 const RESERVED_BYTES_AT: usize = 20;
+pub const FIRST_TRUNK_AT: usize = 32;
+/// Not zero if the file has pointer maps, as it does with `auto_vacuum`.
+pub const LARGEST_ROOT_AT: usize = 52;
+/// SQLite never uses the page at 1 GiB.
+pub const LOCK_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32 + 1;
 
 const INTERIOR_INDEX: u8 = 2;
 const INTERIOR_TABLE: u8 = 5;
@@ -63,6 +68,13 @@ pub struct Overflow {
     pub len_bytes: u32,
 }
 
+/// What a pointer leads to.
+#[derive(Clone, Copy)]
+pub enum Link {
+    Child,
+    Overflow,
+}
+
 impl<'a> BtreePage<'a> {
     pub fn parse(number: u32, page: &'a PageBytes, usable_bytes: usize) -> Option<Self> {
         let bytes = &page[..usable_bytes];
@@ -88,6 +100,18 @@ impl<'a> BtreePage<'a> {
         }
         let places = self.cells().flatten().map(|cell| cell.extent.start);
         places.chain([self.header_at + 8]).filter_map(|at| u32_at(self.bytes, at)).collect()
+    }
+
+    /// The offset of each page number that it holds.
+    pub fn pointers(&self) -> Option<Vec<(usize, Link)>> {
+        let mut pointers = Vec::new();
+        for cell in self.cells() {
+            let Cell { extent, overflow, .. } = cell?;
+            pointers.extend(self.is_interior().then_some((extent.start, Link::Child)));
+            pointers.extend(overflow.map(|_| (extent.end - 4, Link::Overflow)));
+        }
+        pointers.extend(self.is_interior().then_some((self.header_at + 8, Link::Child)));
+        Some(pointers)
     }
 
     /// A copy with only the headers, the cells and the links between freeblocks. The rest is zeros.

@@ -12,13 +12,10 @@
 
 use roost_format::{PAGE_BYTES, Page};
 
-use super::btree::{BtreePage, Overflow, PageBytes, u32_at, usable_bytes};
-
-const FIRST_TRUNK_AT: usize = 32;
-/// Not zero if the file has pointer maps, as it does with `auto_vacuum`.
-const LARGEST_ROOT_AT: usize = 52;
-/// SQLite never uses the page at 1 GiB.
-const LOCK_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32 + 1;
+use super::btree::{
+    BtreePage, FIRST_TRUNK_AT, LARGEST_ROOT_AT, LOCK_PAGE, Overflow, PageBytes, u32_at,
+    usable_bytes,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {

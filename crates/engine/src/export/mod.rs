@@ -7,6 +7,7 @@
 //! - In the live rows of derived tables, such as the old segments of a full-text index. SQLite itself
 //!   must rewrite those, in a scratch copy, before the eraser sees it. [`needs_purge`] says whether
 //!   a database has such tables, and an `inspection` whether they hold anything to remove.
+//!   That rewrite makes the copy longer, which [`shorten`] undoes.
 //!
 //! Neither step changes the stored database.
 
@@ -14,6 +15,8 @@ mod btree;
 mod eraser;
 mod inspection;
 mod purge;
+mod shorten;
 
 pub use eraser::Eraser;
 pub use purge::{PURGE_SETTINGS, PurgeBy, PurgeError, may_have_timers, needs_purge};
+pub use shorten::{ROOT_PAGES, ShortenError, shorten};

@@ -7,15 +7,17 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use roost_format::{Evidence, Page};
+use roost_format::{Evidence, PAGE_BYTES, Page};
 use roost_memory::{Holder, OverShare};
 
 use super::btree::{BtreePage, usable_bytes, varint};
+use super::shorten::{ROOT_PAGES, ShortenError, shorten};
 use crate::engine::Engine;
 use crate::import::{Header, ImportError, rows};
+use crate::limits::Limits;
 use crate::outside::{Offload, Spool};
 use crate::sql;
-use crate::vfs::{Connection, SqliteError, spools};
+use crate::vfs::{Connection, SqliteError};
 
 const SCHEMA_PAGES_AT_ONCE: usize = 8;
 
@@ -181,34 +183,32 @@ fn is_derived(record: &[u8]) -> Option<bool> {
 impl Engine {
     /// Purges a copy of a database, and returns the result with its count of pages. If it crashes SQLite,
     /// that is put down to `evidence`.
-    ///
-    /// A merge writes the new index before it frees the old. If the copy has grown by that, and there is an
-    /// empty `spare` file, the result is written to that without its free pages.
     pub async fn purge<S: Spool + 'static>(
         &self,
         holder: &Holder,
-        (copy, spare): (S, Option<S>),
+        copy: S,
         by: PurgeBy,
         evidence: Option<Evidence>,
         offload: &dyn Offload,
     ) -> Result<(S, u32), PurgeError> {
         let len_bytes = copy.len_bytes();
-        let work = move |engine: &Engine, usual: &_, [copy]: &mut [S; 1]| {
-            engine.with_file(usual, copy, None, |file, _| Ok(run_plan(file, by)?))
+        let pages_before = (len_bytes / PAGE_BYTES as u64) as u32;
+        let work = move |engine: &Engine, usual: &Limits, [copy]: &mut [S; 1]| {
+            // For a while the copy holds an index twice.
+            let roomy = Limits { database_bytes: 2 * usual.database_bytes, ..usual.clone() };
+            engine.with_file(&roomy, copy, None, |file, _| {
+                run_plan(file, by, pages_before)?;
+                Ok(rows::<1>(file, ROOT_PAGES)?.into_flattened())
+            })
         };
-        let ([mut copy], ()) =
-            self.work_on_files(holder, [copy], len_bytes, evidence.clone(), offload, work).await?;
-        if let Some(spare) = spare.filter(|_| copy.len_bytes() > len_bytes) {
-            let work = |engine: &Engine, usual: &_, [copy, spare]: &mut [S; 2]| {
-                engine.with_file(usual, copy, Some(spare), |file, _| Ok(compact(file).is_ok()))
-            };
-            let ([grown, compacted], is_compacted) = self
-                .work_on_files(holder, [copy, spare], len_bytes, evidence, offload, work)
-                .await?;
-            copy = if is_compacted { compacted } else { grown };
+        let ([mut copy], roots) =
+            self.work_on_files(holder, [copy], len_bytes, evidence, offload, work).await?;
+        Box::pin(shorten(&mut copy, pages_before, &roots)).await?;
+        let header = Header::settle(&mut copy).await?;
+        if header.database_bytes() > self.0.limits.database_bytes {
+            return Err(ImportError::TooLarge.into());
         }
-        let page_count = Header::settle(&mut copy).await?.page_count;
-        Ok((copy, page_count))
+        Ok((copy, header.page_count))
     }
 }
 
@@ -217,15 +217,23 @@ pub(super) fn prepare(file: &Connection) -> Result<(), SqliteError> {
     PURGE_SETTINGS.into_iter().try_for_each(|setting| sql::run_own(file, setting).map(drop))
 }
 
-fn run_plan(file: &Connection, by: PurgeBy) -> Result<(), SqliteError> {
+fn run_plan(file: &Connection, by: PurgeBy, pages_before: u32) -> Result<(), SqliteError> {
     prepare(file)?;
-    rows(file, by.plan())?.iter().try_for_each(|[purge]| sql::run_own(file, purge).map(drop))
+    rows(file, by.plan())?.iter().try_for_each(|[purge]| sql::run_own(file, purge).map(drop))?;
+    let growth = sql::run_own(file, "PRAGMA page_count")?.unwrap_or(0) - i64::from(pages_before);
+    if growth > 0 {
+        rows::<0>(file, &format!("PRAGMA incremental_vacuum({growth})"))?;
+    }
+    Ok(())
 }
 
-/// Unlike a plain VACUUM, this keeps every rowid.
-fn compact(file: &Connection) -> Result<(), SqliteError> {
-    prepare(file)?;
-    sql::run_own(file, &format!("VACUUM INTO '{}'", spools::OUTPUT.to_string_lossy())).map(drop)
+impl From<ShortenError> for PurgeError {
+    fn from(error: ShortenError) -> Self {
+        match error {
+            ShortenError::Damaged => Self::Impossible(error.to_string()),
+            ShortenError::Io(_) => Self::Unavailable,
+        }
+    }
 }
 
 impl From<ImportError> for PurgeError {

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use roost_engine::{Eraser, PurgeBy, PurgeError, needs_purge};
+use roost_engine::{Eraser, Limits, PurgeBy, PurgeError, needs_purge};
 use roost_format::{PAGE_BYTES, Page};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
 
 use crate::harness::{TestDatabase, holder, name, offload};
-use crate::import::{InMemory, file};
+use crate::import::{InMemory, file, import_within};
 
 const NUMBERS: &str =
     "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300)";
@@ -37,11 +37,15 @@ async fn is_purged_first(file: &[u8]) -> bool {
     needs_purge(&first, count, |number| page(file, number)).await.unwrap()
 }
 
-pub async fn export(mut file: Vec<u8>) -> Result<Vec<u8>, PurgeError> {
+pub async fn export(file: Vec<u8>) -> Result<Vec<u8>, PurgeError> {
+    export_within(Limits::default(), file).await
+}
+
+async fn export_within(limits: Limits, mut file: Vec<u8>) -> Result<Vec<u8>, PurgeError> {
     if is_purged_first(&file).await {
-        let engine = TestDatabase::new().engine.clone();
+        let engine = TestDatabase::with_limits(limits).engine.clone();
         let (copy, pages) = engine
-            .purge(&holder(&name()), (InMemory(file), None), PurgeBy::Merging, None, &offload)
+            .purge(&holder(&name()), InMemory(file), PurgeBy::Merging, None, &offload)
             .await?;
         file = copy.0[..pages as usize * PAGE_BYTES].to_vec();
     }
@@ -341,4 +345,73 @@ async fn a_deletion_counts_although_it_is_the_only_write_that_an_index_has_had()
     ] {
         assert!(may_have_deleted_data(file(script)).await, "{script}");
     }
+}
+
+/// Rows of random words, in several segments, beside a table that no purge touches.
+fn searches(dice: &mut StdRng, shape: &str, module: &str) -> String {
+    let mut script = format!(
+        "{shape}; CREATE VIRTUAL TABLE s USING {module}; CREATE TABLE other (a PRIMARY KEY);"
+    );
+    for _ in 0..dice.random_range(2..8) {
+        let (step, words) = (dice.random_range(3..1 << 30), dice.random_range(1..40));
+        let word = |k| format!("printf('w%x', (i * 41 + {k}) * {step} % 1000003)");
+        let words = Vec::from_iter((0..words).map(word)).join(" || ' all ' || ");
+        script += &format!(
+            "{NUMBERS} INSERT INTO s SELECT {words} FROM n; INSERT INTO other VALUES ({step} || hex(zeroblob(3000)));"
+        );
+    }
+    if dice.random() {
+        script += "DELETE FROM s WHERE rowid % 97 = 0;";
+    }
+    script
+}
+
+#[tokio::test]
+async fn a_purge_adds_no_page_that_the_merged_index_does_not_need() {
+    let mut dice = StdRng::seed_from_u64(0);
+    for round in 0..36 {
+        let module =
+            ["fts5(body)", "fts4(body)", "fts5(body, prefix = 3)", "fts3(body)"][round % 4];
+        let stored = file(&searches(&mut dice, SHAPES[round % 3], module));
+        let exported = export(stored.clone()).await.unwrap();
+        let is_full = answer(&exported, "PRAGMA freelist_count") == [[Value::Integer(0)]];
+        assert!(exported.len() <= stored.len() || is_full, "{round}");
+        assert_eq!(answer(&exported, "PRAGMA integrity_check"), [[Value::Text("ok".into())]]);
+        for query in ["SELECT rowid, * FROM s WHERE s MATCH 'w1*'", "SELECT rowid, * FROM other"] {
+            assert_eq!(answer(&exported, query), answer(&stored, query), "{round}");
+        }
+    }
+}
+
+/// The index is large enough that the list of free pages has several trunks.
+#[tokio::test]
+async fn a_database_at_the_limit_is_exported_without_its_deleted_words_and_imported_again() {
+    let fill = format!("{NUMBERS} INSERT INTO s SELECT hex(randomblob(4000)) FROM n;");
+    for shape in SHAPES {
+        let stored = file(&format!(
+            "{shape}; CREATE VIRTUAL TABLE s USING fts5(body); INSERT INTO s VALUES ('secret');
+            {} DELETE FROM s WHERE rowid < 20",
+            fill.repeat(3)
+        ));
+        let limits = Limits { database_bytes: stored.len() as u64, ..Limits::default() };
+        let exported = export_within(limits.clone(), stored.clone()).await.unwrap();
+        assert!(!has(&exported, b"secret"), "{shape}");
+        let imported = import_within(limits, exported).await.unwrap();
+        assert_eq!(answer(&imported, "PRAGMA integrity_check"), [[Value::Text("ok".into())]]);
+        assert!(answer(&imported, "SELECT * FROM s") == answer(&stored, "SELECT * FROM s"));
+    }
+}
+
+/// Each word's entries fill just over half of a page once they are merged, and little is wasted before.
+#[tokio::test]
+#[should_panic(expected = "merged_index_outgrows_quota")]
+async fn a_merged_index_takes_no_more_pages_than_its_parts() {
+    let words = Vec::from_iter((0..200).map(|it| format!("w{it}"))).join(" ");
+    let fill = format!("{NUMBERS} INSERT INTO s SELECT '{words}' FROM n WHERE i <= 175;");
+    let stored = file(&format!(
+        "CREATE VIRTUAL TABLE s USING fts4(body); {} DELETE FROM s WHERE rowid = 1",
+        fill.repeat(4)
+    ));
+    let exported = export(stored.clone()).await.unwrap();
+    assert!(exported.len() <= stored.len(), "merged_index_outgrows_quota");
 }

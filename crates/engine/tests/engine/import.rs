@@ -101,7 +101,7 @@ fn answers(file: &[u8]) -> Vec<Vec<Vec<Value>>> {
     QUERIES.map(answer).into()
 }
 
-async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
+pub async fn import_within(limits: Limits, file: Vec<u8>) -> Result<Vec<u8>, ImportError> {
     let engine = TestDatabase::with_limits(limits).engine.clone();
     let imported = engine
         .import(&holder(&name()), InMemory(file), InMemory::default(), None, &offload)

@@ -14,7 +14,7 @@ use roost_memory::Holder;
 use tokio::sync::mpsc;
 
 use super::export::{PAGES_PER_CHUNK, Snapshot};
-use super::purge::{FreePages, Purged, SharedSpool};
+use super::purge::{Purged, SharedSpool};
 use super::spool::disk_failed;
 use super::stalls::{STALLED, stalled};
 use crate::request::Failure;
@@ -41,7 +41,10 @@ impl<'a> Download<'a> {
         let mut download = Self { snapshot, purged: None, first_page, page_count };
         if snapshot.may_need_purge(&download.first_page).await?
             && let Purged::Copy(copy, page_count) =
-                snapshot.try_to_purge(FreePages::Kept, holder).await?
+                snapshot.try_to_purge(holder).await?
+            // A merged index can take a few more pages than its parts, and the file must fit the same quota.
+            && (page_count <= download.page_count
+                || Box::pin(snapshot.may_have_deleted_data(holder)).await != Ok(false))
         {
             (download.purged, download.page_count) = (Some(copy), page_count);
             download.first_page = download.page(1).await?;

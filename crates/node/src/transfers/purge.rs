@@ -25,13 +25,6 @@ pub(super) enum Purged {
     Impossible(String),
 }
 
-/// What becomes of the pages by which a purge has made a file longer. Dropping them takes a second file.
-#[derive(Clone, Copy)]
-pub(super) enum FreePages {
-    Kept,
-    Dropped,
-}
-
 impl Snapshot {
     /// Whether its schema has a table that a purge may change.
     pub async fn may_need_purge(&self, first_page: &Page) -> Result<bool, Failure> {
@@ -74,7 +67,7 @@ impl Snapshot {
         self: &Arc<Self>,
         holder: &Holder,
     ) -> Result<Option<(SharedSpool, u32)>, Failure> {
-        match self.try_to_purge(FreePages::Dropped, holder).await? {
+        match self.try_to_purge(holder).await? {
             Purged::Copy(copy, page_count) => Ok(Some((copy, page_count))),
             Purged::Needless => Ok(None),
             Purged::Impossible(why) => {
@@ -90,35 +83,26 @@ impl Snapshot {
     }
 
     /// Merges its search indexes in a copy. If that fails, and they may hold deleted data, it rebuilds them.
-    pub async fn try_to_purge(
-        self: &Arc<Self>,
-        free: FreePages,
-        holder: &Holder,
-    ) -> Result<Purged, Failure> {
+    pub async fn try_to_purge(self: &Arc<Self>, holder: &Holder) -> Result<Purged, Failure> {
         if self.transfers.policy.holds().check_database(&self.record.name).is_err() {
             return Ok(Purged::Impossible("it is in quarantine".into()));
         }
-        match Box::pin(self.purge_by(PurgeBy::Merging, free, holder)).await {
+        match Box::pin(self.purge_by(PurgeBy::Merging, holder)).await {
             Ok(Purged::Impossible(_)) | Err(Failure::Overloaded(_)) => {}
             merged => return merged,
         }
         if !Box::pin(self.may_have_deleted_data(holder)).await? {
             return Ok(Purged::Needless);
         }
-        Box::pin(self.purge_by(PurgeBy::Rebuilding, free, holder)).await
+        Box::pin(self.purge_by(PurgeBy::Rebuilding, holder)).await
     }
 
-    async fn purge_by(
-        self: &Arc<Self>,
-        by: PurgeBy,
-        free: FreePages,
-        holder: &Holder,
-    ) -> Result<Purged, Failure> {
-        match self.purge_on_disk(by, free, holder).await {
+    async fn purge_by(self: &Arc<Self>, by: PurgeBy, holder: &Holder) -> Result<Purged, Failure> {
+        match self.purge_on_disk(by, holder).await {
             Err(failure) if failure == disk_failed() => {
                 let copy = Overlay::new(self.clone(), holder);
                 let cause = copy.failure.clone();
-                let purged = self.purge_in((copy, None), by, holder).await;
+                let purged = self.purge_in(copy, by, holder).await;
                 purged.map_err(|it| cause.get().cloned().unwrap_or(it))
             }
             purged => purged,
@@ -130,12 +114,7 @@ impl Snapshot {
         Caller::ANY_WRITER.evidence(self.account(), Activity::Opening)
     }
 
-    async fn purge_on_disk(
-        &self,
-        by: PurgeBy,
-        free: FreePages,
-        holder: &Holder,
-    ) -> Result<Purged, Failure> {
+    async fn purge_on_disk(&self, by: PurgeBy, holder: &Holder) -> Result<Purged, Failure> {
         let (mut copy, mut chunks) =
             (Spool::new(&self.transfers, holder).await?, self.chunks_from(1));
         while let Some(chunk) = chunks.try_next().await? {
@@ -143,22 +122,18 @@ impl Snapshot {
             copy.write(copy.len_bytes(), &chunk).await.map_err(|_| disk_failed())?;
         }
         drop(chunks);
-        let spare = match free {
-            FreePages::Dropped => Some(Spool::new(&self.transfers, holder).await?),
-            FreePages::Kept => None,
-        };
-        self.purge_in((copy, spare), by, holder).await
+        self.purge_in(copy, by, holder).await
     }
 
     async fn purge_in<S: roost_engine::Spool + 'static>(
         &self,
-        files: (S, Option<S>),
+        copy: S,
         by: PurgeBy,
         holder: &Holder,
     ) -> Result<Purged, Failure> {
         let service = &self.transfers.service;
         let offload = service.scheduler.offload.of(holder.account());
-        match service.engine.purge(holder, files, by, Some(self.evidence()), &offload).await {
+        match service.engine.purge(holder, copy, by, Some(self.evidence()), &offload).await {
             Ok((copy, page_count)) => Ok(Purged::Copy(Arc::new(Mutex::new(copy)), page_count)),
             Err(PurgeError::Impossible(why)) => {
                 let database = &self.record.name;

@@ -276,6 +276,7 @@ async fn a_mistake_is_looked_at_undone_done_again_and_made_final() {
         fleet.expect_notes(&[]).await;
 
         fleet.follow("roost export agent-7 agent-7.sqlite").await;
+        fleet.follow("roost import agent-7 agent-7.sqlite --yes").await;
         fleet.follow("roost delete agent-7 --yes").await;
         fleet.follow("roost import agent-7 agent-7.sqlite").await;
         fleet.operate(&format!("restore agent-7 --txid {kept}")).await.fails(1, "is not kept");
