@@ -366,6 +366,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [import_schema_memory](import_schema_memory.md) | crash | An import of 1 MB took a node far past its memory |
 | [import_skips_unreadable_wal](import_skips_unreadable_wal.md) | lost data | An import dropped the commits in a WAL file that it could not read |
 | [import_takes_failed_dump](import_takes_failed_dump.md) | lost data | An import left a table out, and exited 0 |
+| [import_turns_on_cascades](import_turns_on_cascades.md) | missing warning | An import did not say that its file's cascades would now fire |
 | [import_undecodable_row](import_undecodable_row.md) | wrong answer | A file with a row that cannot be decoded was imported |
 | [import_without_its_wal](import_without_its_wal.md) | lost data (the source file keeps it) | An import of a file that is open in WAL mode leaves out its latest commits |
 | [imports_starve](imports_starve.md) | broken promise (a transfer's buffers "only save time") | Many imports at once took half a minute, and got each other refused |
@@ -548,6 +549,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
 | [refused_deletion_erases_replies](refused_deletion_erases_replies.md) | wrong answer | A deletion that got 404 erased replies and an unused `OFF` |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
+| [refused_import_called_unknown](refused_import_called_unknown.md) | wrong answer | An import that was refused at once "may have applied" |
 | [refused_import_stays](refused_import_stays.md) | a quota that leaks | The layers of a refused import stayed in the bucket |
 | [refused_pragma](refused_pragma.md) | wrong answer | A pragma took effect although its request was refused |
 | [refused_segment_keeps_rows](refused_segment_keeps_rows.md) | deleted data that stays | Deleted rows stayed in a living node's log, after two refused heartbeats |

@@ -5,7 +5,8 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::stream;
 use indicatif::HumanBytes;
@@ -17,10 +18,10 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::fs;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::{TRANSFER, confirm_loss, log_beside, reindex};
-use crate::client::{Client, Connection, longest_silence};
+use super::{TRANSFER, confirm_loss, key_actions, log_beside, reindex};
+use crate::client::{Client, Connection, Miss, longest_silence};
 use crate::error::{Error, Result};
 use crate::output::Output;
 use crate::sql::dump;
@@ -29,6 +30,8 @@ use crate::unless_interrupted;
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 const NO_SCRATCH: &str = "cannot make a temporary file; set TMPDIR";
 const CHUNK_BYTES: usize = 256 << 10;
+/// A node that accepts a request's head says nothing, so this long a silence counts as that.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Nothing changes until the node has checked the whole file.
@@ -95,8 +98,9 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     if !yes {
         confirm_loss(&client, &db, "Replace", output).await?;
     }
-    let size_bytes =
+    let (size_bytes, children) =
         unless_interrupted(import(&client, &db, &file, allow_new_rowids, output)).await?;
+    key_actions::warning(&children).into_iter().for_each(|warning| output.note(warning));
     if is_in_wal_mode(&file) {
         output.note(format!(
             "{} is in WAL mode, with no commit in a -wal file beside it. That is right if its program \
@@ -105,7 +109,11 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         ));
     }
     let text = || format!("Imported {} ({}) as {db}.", file.display(), HumanBytes(size_bytes));
-    output.show(&json!({"name": db, "size_bytes": size_bytes}), text)
+    let mut json = json!({"name": db, "size_bytes": size_bytes});
+    if !children.is_empty() {
+        json["foreign_keys_cascade_to"] = json!(children);
+    }
+    output.show(&json, text)
 }
 
 fn is_in_wal_mode(file: &Path) -> bool {
@@ -128,31 +136,33 @@ fn is_locked_against(file: &Path, kind: FlockType) -> bool {
     File::open(file).is_ok_and(|file| matches!(fcntl_getlk(file, &kind.into()), Ok(Some(_))))
 }
 
-/// Returns the size of the SQLite file that the node has accepted.
+/// Returns the size of the SQLite file that the node has accepted, and its [tables that cascades reach](key_actions).
 async fn import(
     client: &Client,
     db: &DatabaseName,
     file: &Path,
     allow_new_rowids: bool,
     output: Output,
-) -> Result<u64> {
+) -> Result<(u64, Vec<String>)> {
     let unreadable = Error::io(format!("cannot read {}", file.display()));
     let mut source = File::open(file).map_err(&unreadable)?;
+    let mut children_in_dump = None;
     if is_dump(&source).map_err(&unreadable)? {
         let path = file.to_owned();
-        let loaded =
-            in_scratch_file(output, move |scratch| dump::load(&path, scratch, allow_new_rowids))
-                .await;
-        (source, ()) = loaded.map_err(|error| Error {
-            message: format!(
-                "{} was refused, and nothing changed: {}",
-                file.display(),
-                error.message
-            ),
-            ..error
-        })?;
+        let load = move |scratch: &Path| {
+            dump::load(&path, scratch, allow_new_rowids).map(|()| key_actions::children(scratch))
+        };
+        (source, children_in_dump) =
+            in_scratch_file(output, load).await.map_err(|error| Error {
+                message: format!(
+                    "{} was refused, and nothing changed: {}",
+                    file.display(),
+                    error.message
+                ),
+                ..error
+            })?;
     }
-    match upload(client, db, &source, output).await {
+    let size_bytes = match upload(client, db, &source, output).await {
         Err(refusal)
             if refusal.code == "BAD_FILE" && refusal.message.contains("integrity check") =>
         {
@@ -162,10 +172,11 @@ async fn import(
             }
             let size_bytes = upload(client, db, &mended, output).await?;
             output.note(format!("Reindexed for this version of SQLite: {}.", rebuilt.join(", ")));
-            Ok(size_bytes)
+            size_bytes
         }
-        uploaded => uploaded,
-    }
+        uploaded => uploaded?,
+    };
+    Ok((size_bytes, children_in_dump.or_else(|| key_actions::children(file)).unwrap_or_default()))
 }
 
 /// An empty file is a SQLite file too.
@@ -213,12 +224,16 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
     let file = Arc::new(file.try_clone().map_err(unreadable)?);
     let progress = output.progress(TRANSFER);
     progress.set_length(size_bytes);
-    let body = || {
+    let body = |may_be_whole: Arc<OnceLock<bool>>| {
         let (file, sent) = (file.clone(), progress.clone());
         // By offset, since an attempt that was given up may still be reading.
         let read = move |offset: u64| {
             let mut chunk = vec![0; CHUNK_BYTES.min((size_bytes - offset) as usize)];
             tokio::task::block_in_place(|| file.read_exact_at(&mut chunk, offset))?;
+            let is_last = offset + chunk.len() as u64 == size_bytes;
+            if is_last && !may_be_whole.get_or_init(|| true) {
+                return Err(io::Error::other("the attempt was given up"));
+            }
             if offset == 0 {
                 leave_wal_mode(&mut chunk);
             }
@@ -237,10 +252,30 @@ async fn upload(client: &Client, db: &DatabaseName, file: &File, output: Output)
         let may_be_under_way =
             async || first_look.get_or_init(Instant::now).elapsed() < longest_silence(size_bytes);
         let request = request.header(CONTENT_LENGTH, size_bytes);
+        // Whichever comes first sets it: the last chunk leaves, or the attempt is given up.
+        let (may_be_whole, head) = (Arc::<OnceLock<bool>>::default(), request.try_clone());
+        let body = body(may_be_whole.clone());
         // No spare copy: the node would check it beside the first, with the live database's share of memory.
-        client.send_long::<IgnoredAny>(request, body(), || None, &progress, may_be_under_way).await
+        match client
+            .send_long::<IgnoredAny>(request, body, || None, &progress, may_be_under_way)
+            .await
+        {
+            // A node applies only a whole file.
+            Err(Miss::InDoubt(why)) if size_bytes > 0 && !may_be_whole.get_or_init(|| false) => {
+                Err(refusal_of_head(client, head).await.unwrap_or(Miss::NotExecuted(why)))
+            }
+            ended => ended,
+        }
     };
     client.persist(Method::PUT, &format!("db/{db}/file"), attempt).await?;
     progress.finish_and_clear();
     Ok(size_bytes)
+}
+
+/// A node that refuses a large file closes the connection without reading it, and the failed write hides
+/// its answer. So this sends the request's `head` with nothing behind it, and listens.
+async fn refusal_of_head(client: &Client, head: Option<RequestBuilder>) -> Option<Miss> {
+    let nothing = Body::wrap_stream(stream::pending::<io::Result<Vec<u8>>>());
+    let miss = timeout(REFUSAL_TIME, client.send(head?.body(nothing))).await.ok()?.err()?;
+    (!matches!(miss, Miss::InDoubt(_))).then_some(miss)
 }

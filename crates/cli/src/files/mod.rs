@@ -4,6 +4,7 @@ mod erase;
 pub mod export;
 pub mod history;
 pub mod import;
+mod key_actions;
 mod reindex;
 
 use std::path::{Path, PathBuf};
