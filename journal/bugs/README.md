@@ -377,6 +377,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [job_commit_skips_deferred_key](job_commit_skips_deferred_key.md) | wrong answer | A job's script ran on past a `COMMIT` that SQLite refuses |
 | [job_commits_cut_script](job_commits_cut_script.md) | lost data | `roost sql --prefix` committed a script that was cut short |
 | [job_commits_deferred_violation](job_commits_deferred_violation.md) | lost data | A job committed a broken foreign key that its script's `COMMIT` would have refused |
+| [job_drop_does_not_cascade](job_drop_does_not_cascade.md) | wrong answer | A job left orphans where a file deletes them |
 | [job_drops_statement](job_drops_statement.md) | lost data | A job dropped the statement behind a `BEGIN` with no semicolon |
 | [job_failed_but_applied](job_failed_but_applied.md) | wrong answer | A job printed FAILED for a database that it had changed |
 | [job_heeds_ignored_on](job_heeds_ignored_on.md) | lost data | A job let an `ON` inside the script's transaction end its `OFF` |

@@ -62,7 +62,7 @@ pub fn forget_offs(statements: &[&str]) -> Option<&'static str> {
 pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
     let sqlite = dump::open(Path::new(":memory:")).map_err(Error::failed)?;
     let (mut latest, mut pragmas, mut needed, mut drops_under_on) = (None, vec![], vec![], false);
-    let mut rewritten = Vec::new();
+    let (mut rewritten, mut has_ignored_off) = (Vec::new(), false);
     for (index, sql) in statements.iter().enumerate() {
         if controls::is_control(sql) {
             controls::run(&sqlite, sql).map_err(Error::failed)?;
@@ -74,11 +74,14 @@ pub fn hoist(statements: &mut [&str]) -> Result<Option<&'static str>> {
         } else if is_pragma(sql) {
             // SQLite ignores it, but the node would let an ON end the OFF that is in the job's transaction.
             rewritten.extend(latest.filter(|&it| it == OFF).map(|it| (index, it)));
+            has_ignored_off |= turns_on(sql, "foreign_keys") == Ok(false);
         } else if latest == Some(ON) && replaced_table(&statements[index..]).is_some() {
             needed.push(None);
         } else if drops_table(sql) || changes_table(sql) {
             drops_under_on |= drops_table(sql) && latest == Some(ON);
-            needed.push(latest);
+            // The node heeds that OFF, so the DROP would leave children that a file deletes.
+            let is_in_doubt = drops_table(sql) && latest == Some(ON) && has_ignored_off;
+            needed.push(latest.filter(|_| !is_in_doubt));
         }
     }
     rewritten.into_iter().for_each(|(index, sql)| statements[index] = sql);

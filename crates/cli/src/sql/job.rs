@@ -187,22 +187,21 @@ impl<'a> Job<'a> {
         // A name has no character that needs quoting.
         let mark = |may_be_empty: bool| {
             format!(
-                "INSERT INTO {MARKS} VALUES ('{}', (SELECT datetime() FROM sqlite_schema \
-                 WHERE name <> '{MARKS}' OR {may_be_empty}))",
+                "INSERT INTO {MARKS} SELECT '{}' AS job, (SELECT datetime() FROM sqlite_schema \
+                 WHERE name <> '{MARKS}' OR {may_be_empty}) AS time",
                 self.name
             )
         };
         // The mark is tried first, and made last. It can then take a page that the script has freed,
-        // which a tenant at its quota depends on.
-        let (trial, mark) = (mark(may_be_empty), mark(true));
-        // Or the script's `changes()` would begin by counting the trial's row.
-        let change_nothing = format!("DELETE FROM {MARKS} WHERE 0");
+        // which a tenant at its quota depends on. The trial inserts only a row that will fail, so that the
+        // script's `changes()` and `total_changes()` begin at zero.
+        let would_fail = format!("time IS NULL OR job IN (SELECT name FROM {MARKS})");
+        let (trial, mark) = (format!("{} WHERE {would_fail}", mark(may_be_empty)), mark(true));
         let all = [
             BEGIN_WRITING,
             "SAVEPOINT _trial",
             &create,
             &trial,
-            &change_nothing,
             "ROLLBACK TO _trial",
             "RELEASE _trial",
         ];
