@@ -198,6 +198,7 @@ When you add a file, add its line here.
 - [testers-after-f8073616](testers-after-f8073616.md): What seven testers ran, their verdicts on changed tests, and their leads.
 - [testers-after-05a408a2](testers-after-05a408a2.md): The same for eight later testers.
 - [testers-after-76f49bab](testers-after-76f49bab.md): The same for the testers after those.
+- [leads-of-imports-jobs-and-backups](leads-of-imports-jobs-and-backups.md): What became of eight leads that had no script.
 - [testers-after-0629eded](testers-after-0629eded.md): The same for the round's last testers.
 - [savers-against-langgraphs-own](savers-against-langgraphs-own.md): Why some random graphs end differently under our savers.
 - [leads-on-the-savers](leads-on-the-savers.md): Which of the older leads on the savers and the clients were real, and which are gone.

@@ -749,6 +749,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [vec_rename](vec_rename.md) | wrong answer | A vec0 table that was renamed failed until it was renamed back |
 | [verify_blames_the_bucket](verify_blames_the_bucket.md) | wrong answer | One garbled reply made `verify` call a sound layer damaged |
 | [verify_confirms_a_false_loss](verify_confirms_a_false_loss.md) | wrong answer | `verify` said "its checksum is wrong" of a sound segment that a sealer had read through a bad cache |
+| [verify_passes_damaged_markers](verify_passes_damaged_markers.md) | wrong answer | `verify` passed a damaged creation marker, and a damaged copy of the rules |
 | [very_large_write_swallowed](very_large_write_swallowed.md) | hang | A route that swallowed only very large writes was found out after more than 20 s |
 | [virtual_keys_tell](virtual_keys_tell.md) | wrong answer | Another stream's read changed what pragmas said of a virtual table's key |
 | [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md) | wrong answer | A foreign key to a virtual table had a sound database called corrupt |

@@ -147,6 +147,11 @@ async fn check(args: &Args, inspector: &Inspector, report: &mut Report) -> Resul
         }
         terms = inspector.terms(Some(last)).await;
     }
+    if let Err(damaged) = inspector.check_copy_of_rules().await
+        && !report.objects.contains(&damaged.key)
+    {
+        report.add(&Finding::of(damaged, None))?;
+    }
     if let Err(damaged) = inspector.check_index().await {
         report.add(&Finding::of(damaged, None))?;
     }

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use roost_format::keys::Shard;
 use roost_format::{
-    AtHome, Damage, DatabaseName, DatabaseRecord, FleetRecord, IdempotencyBlock, LayerRef, PackRef,
-    TermId, keys,
+    AtHome, CreationMarker, Damage, DatabaseName, DatabaseRecord, FleetRecord, IdempotencyBlock,
+    LayerRef, PackRef, PolicyRecord, TermId, keys,
 };
 use roost_protocol::custody::{Custody, Logged, Newest};
 
 use super::{Inspector, StoredState, WHY};
 use crate::policy::FirstRead;
 use crate::request::Damaged;
-use crate::storage::record::{has_marker, read_record};
+use crate::storage::record::read_record;
 use crate::storage::{catalogue, index};
 use crate::wal::recovery::{index_of, read_term};
 use crate::world::Condition;
@@ -57,6 +57,16 @@ impl Inspector {
         match self.store.read::<FleetRecord>(WHY, keys::FLEET).await? {
             None if has_records => Err(Damaged::at(keys::FLEET)(Damage::Missing)),
             found => Ok(found.is_some()),
+        }
+    }
+
+    /// Checks the latest copy of the rules, which a node reads only once `policy` has been set back.
+    pub async fn check_copy_of_rules(&self) -> Result<(), Damaged> {
+        let listed = self.store.list(WHY, keys::RULES, None).await;
+        match listed.iter().filter_map(|key| keys::revision_of(key)).max() {
+            // If it has gone since, a later one has replaced it.
+            Some(last) => self.store.read::<PolicyRecord>(WHY, &keys::rules(last)).await.map(drop),
+            None => Ok(()),
         }
     }
 
@@ -175,8 +185,11 @@ impl Inspector {
                 .map_err(Damaged::at(&keys::database(name)))
                 .err(),
         );
-        if record.has_marker && !has_marker(&self.store, WHY, name).await {
-            found.push(Damaged::at(&keys::creation_marker(name))(Damage::Missing));
+        if record.has_marker {
+            let key = keys::creation_marker(name);
+            let marker = self.store.get_checked(WHY, &key, None, |it| CreationMarker::of(it)).await;
+            let damage = marker.map_or(Some(Damage::Missing), |(_, checked)| checked.err());
+            found.extend(damage.map(Damaged::at(&key)));
         }
         for layer in &record.layers {
             if let Err(damaged) = self.check_layer(name, layer).await
