@@ -31,6 +31,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [deleted_repeat_waits_20_s](deleted_repeat_waits_20_s.md) | needless wait | The repeat of a write to a deleted database waits 20 s for a frozen owner |
 | [denied_record_looks_unused](denied_record_looks_unused.md) | wrong answer | A database that the store denied was said not to exist (fixed in format 5) |
 | [doctor_probe_blocks_backup](doctor_probe_blocks_backup.md) | broken promise (D111) | `roost doctor` leaves objects behind if writes land late |
+| [drizzle_migration_applies_again](drizzle_migration_applies_again.md) | wrong answer | Workers that open a database together each apply Drizzle's migration (fixed for the manual's code) |
 | [edit_drops_dead_run](edit_drops_dead_run.md) | wrong answer | After an edit, a dead worker's run never came due |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed in format 5, but for a remnant) |
 | [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in format 5) |
