@@ -605,6 +605,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [route_drops_over_2mb](route_drops_over_2mb.md) | hang | A node whose route swallowed only large writes found itself well |
 | [rule_change_repeated](rule_change_repeated.md) | security | A change of the rules applied twice, or applied though it was refused |
 | [runaways_near_their_limit](runaways_near_their_limit.md) | hang | Runaways that shared their threads were answered late, or got 504 |
+| [s3_dates_round_up](s3_dates_round_up.md) | lost data | A restore to a time dropped earlier writes if the store rounds its dates up |
 | [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [same_answer_is_refused](same_answer_is_refused.md) | needless refusal | The same answer, sent again after a node's error, got `ANSWER_IN_USE` |
 | [saved_keys_file_drops_keys](saved_keys_file_drops_keys.md) | other broken promise | A byte order mark locked every client out |

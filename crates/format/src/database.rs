@@ -267,7 +267,7 @@ impl Stored for DatabaseRecord {
     fn note_date(&mut self, date: Timestamp) {
         let quiet =
             if self.owner.is_none() { self.history().proven_quiet() } else { Duration::ZERO };
-        // A date is rounded down to the second.
+        // A date may have been rounded down to the second.
         let latest = crate::Moment { txid: self.txid, at: date + Duration::from_secs(1) - quiet };
         self.life.history.written_by.0 = self.life.key.map(|_| latest);
     }

@@ -3,7 +3,11 @@
 //! A node learns it from the date on an object that it has just written. That is only to the second, and a
 //! user who restores to a time needs better. So a stamp is the node's wall clock, but held within what the
 //! last reading allows. A clock that is right gives exact stamps, and one that is wrong by a year gives
-//! stamps that are wrong by about two seconds. Expiry uses the date alone, which has certainly passed.
+//! stamps that are wrong by about two seconds. Expiry uses the date alone, which the store has certainly reached.
+//!
+//! Some stores round a date down, and some round it up or to the nearest second. A node cannot tell which, so it
+//! leaves a wall clock alone that is right by any of them. Where dates are only compared with each other, a store
+//! that rounds up is one whose clock is a second ahead, and that does no harm.
 //!
 //! This file has the rules by which a wrong clock is noticed. docs/internals/design.md says who applies each.
 
@@ -14,7 +18,7 @@ use roost_format::{DoubtedTimes, Timestamp};
 
 use crate::Instant;
 
-/// A date is rounded down by less than this.
+/// A date is rounded by no more than this.
 const DATE_PRECISION: Duration = Duration::from_secs(1);
 /// The manual promises a time to about this much.
 pub const ALLOWED_ERROR: Duration = Duration::from_secs(2);
@@ -47,10 +51,13 @@ impl Reading {
             return wall;
         }
         let (earliest, latest) = self.bounds(now);
+        // The date may have been rounded up.
+        let earliest = earliest - DATE_PRECISION;
         // A stamp that is late only keeps history longer, so a clock that is plainly wrong errs that way.
         if wall + DATE_PRECISION < earliest { latest } else { wall.max(earliest).min(latest) }
     }
 
+    /// The least and the most that the store's clock shows `now`, if its dates are that clock's whole seconds.
     fn bounds(self, now: Instant) -> (Timestamp, Timestamp) {
         (self.date + (now - self.ended), self.date + DATE_PRECISION + (now - self.began))
     }
@@ -81,9 +88,10 @@ impl Reading {
     /// it can have given, and all the true times of those commits. Either clock may have jumped or stood still.
     pub fn doubts(self, previous: Self, now: Instant, wall: Timestamp) -> Option<DoubtedTimes> {
         let (earliest, latest) = self.bounds(now);
-        let by_previous = DoubtedTimes::between(previous.date, previous.bounds(now).1);
+        let stretch = |from: Timestamp, to| DoubtedTimes::between(from - DATE_PRECISION, to);
+        let by_previous = stretch(previous.date, previous.bounds(now).1);
         (!self.agrees(now, previous.stamp(now, wall)))
-            .then(|| by_previous.joined_with(DoubtedTimes::between(earliest, latest)))
+            .then(|| by_previous.joined_with(stretch(earliest, latest)))
     }
 }
 
@@ -166,9 +174,24 @@ mod tests {
         let reading = Reading { date, began, ended: began + ms(200) };
         let stamp = |wall| reading.stamp(began + ms(5000), wall);
         assert_eq!(stamp(date + ms(5432)), date + ms(5432));
-        assert_eq!(stamp(date + ms(4500)), date + ms(4800));
+        assert_eq!(stamp(date + ms(3500)), date + ms(3800));
         assert_eq!(stamp(Timestamp(1)), date + ms(6000));
         assert_eq!(stamp(Timestamp(u64::MAX)), date + ms(6000));
+    }
+
+    #[test]
+    fn a_right_clock_is_exact_whichever_way_the_store_rounds() {
+        let ms = Duration::from_millis;
+        let (began, now) = (Instant::default(), Instant::default() + ms(5000));
+        for (written, added) in
+            (1_000_000..1_001_000).flat_map(|it| [(it, 0), (it, 500), (it, 1000)])
+        {
+            let date = Timestamp::from(ms((written + added) / 1000 * 1000));
+            let (reading, wall) =
+                (Reading { date, began, ended: began }, ms(written + 5000).into());
+            assert_eq!(reading.stamp(now, wall), wall, "{written} + {added}");
+            assert!(reading.agrees(now, wall), "{written} + {added}");
+        }
     }
 
     #[test]
@@ -216,8 +239,8 @@ mod tests {
         let doubts =
             |date| reading(date, 60).doubts(reading(1000, 0), reading(0, 60).ended, time(1060));
         assert_eq!([doubts(1058), doubts(1060), doubts(1062)], [None; 3]);
-        assert_eq!(doubts(1660), Some(DoubtedTimes { from: time(1000), to: time(1662) }));
-        assert_eq!(doubts(460), Some(DoubtedTimes { from: time(460), to: time(1062) }));
+        assert_eq!(doubts(1660), Some(DoubtedTimes { from: time(999), to: time(1662) }));
+        assert_eq!(doubts(460), Some(DoubtedTimes { from: time(459), to: time(1062) }));
     }
 
     #[test]

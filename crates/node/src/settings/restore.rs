@@ -40,15 +40,20 @@ pub(super) fn is_under_way(settings: &SettingsRecord) -> bool {
 /// before the restore. That time is the store's date on the first write, since a new machine's clock may be
 /// far off. A store that dates no object leaves only this node's clock.
 async fn second_after_last_write(Cluster { store, tasks, config, .. }: &Cluster) -> u64 {
-    let written = store.get(WHY, keys::SETTINGS, None).await;
-    // A token's time is in whole seconds. One that is made once this node serves must not count as earlier.
-    if config.has_keys || written.is_none() {
-        tasks.sleep(Duration::from_secs(1)).await;
+    const SECOND: Duration = Duration::from_secs(1);
+    let Some(object) = store.get(WHY, keys::SETTINGS, None).await else {
+        // The store denies the object for now, so the restore stays under way.
+        tasks.sleep(SECOND).await;
+        return SettingsRecord::FROM_THE_RESTORE;
+    };
+    let from_s = object.date.unwrap_or_else(|| tasks.wall_clock()).as_secs() + 1;
+    // A token's time is in whole seconds. One that is made once this node serves must not count as earlier,
+    // which takes up to two seconds if the store has rounded its date up.
+    if config.has_keys {
+        let left = Duration::from_secs(from_s).saturating_sub(tasks.wall_clock());
+        tasks.sleep(left.clamp(SECOND, 2 * SECOND)).await;
     }
-    // If the store denies the object for now, the restore stays under way.
-    written.map_or(SettingsRecord::FROM_THE_RESTORE, |object| {
-        object.date.unwrap_or_else(|| tasks.wall_clock()).as_secs() + 1
-    })
+    from_s
 }
 
 /// The `tokens_from_s` of the fleet that this prefix is or was a backup of. Its own never falls below that.
