@@ -724,6 +724,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [two_nodes_broken_link](two_nodes_broken_link.md) | hang | A fleet of two with a broken link could keep the node that no client reaches |
 | [two_nodes_stuck_threads](two_nodes_stuck_threads.md) | hang | In a fleet of two, a node whose request threads were stuck could keep its databases |
 | [two_workers](two_workers.md) | lost data | Of two workers' acknowledged turns on one LangGraph thread, one dropped out of its state |
+| [txid_goes_back](txid_goes_back.md) | wrong answer | A reply with no snapshot bore a txid from before an acknowledged commit |
 | [txid_newer_than_reply](txid_newer_than_reply.md) | wrong answer | A reply bore the txid of a state that it did not show |
 | [txid_of_missing_table](txid_of_missing_table.md) | wrong answer | A transaction bore the txid of a state that it did not show |
 | [unchanged_write_trusts_clock](unchanged_write_trusts_clock.md) | lost data | A replaced owner acknowledged a write that changed nothing there |
@@ -764,6 +765,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [witnessed_overload_ends_late](witnessed_overload_ends_late.md) | a missed bound of a scenario | A backlog of default reads can take over a tenth longer than its work |
+| [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
 ## Checks that were too weak

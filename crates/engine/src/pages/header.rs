@@ -50,6 +50,11 @@ pub fn has_auto_vacuum(header: &[u8]) -> bool {
     field(header, 52) != [0; 4]
 }
 
+/// Whether the database has never had a schema, and no pragma has stored a value.
+pub fn is_blank(header: &[u8]) -> bool {
+    header[32..92].iter().all(|&byte| byte == 0)
+}
+
 fn field(header: &[u8], offset: usize) -> [u8; 4] {
     *header[offset..].first_chunk().expect("a header has 100 bytes")
 }

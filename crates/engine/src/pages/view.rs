@@ -479,6 +479,16 @@ impl View {
         Some(SchemaCookie::of(&header[..]))
     }
 
+    pub fn has_committed_only_a_blank_page(&self) -> bool {
+        let single = self.committed.as_ref().filter(|overlay| overlay.page_count == 1);
+        single.and_then(|it| it.pages.get(&PageNo(1))).is_some_and(|it| header::is_blank(&it[..]))
+    }
+
+    /// SQLite must hold no lock, and have no page in its cache.
+    pub fn forget_commits(&mut self) {
+        self.committed = None;
+    }
+
     /// What another connection would see if the request's commits were published.
     pub fn preview(&self) -> Self {
         assert!(self.has_turn(), "nobody else may commit beneath them");

@@ -8,6 +8,9 @@
 //! steps wait for nothing, so they may show a stale state, or commits that are never made durable. The reply
 //! that ends it makes up for both. If the transaction is lost, no owner can tell what it showed, so
 //! even its `ROLLBACK` fails.
+//!
+//! This is also where a reply gets the state that it names. That is the last one that its statements showed. Only
+//! the snapshot of a transaction that an earlier request began can be older than what was durable on arrival.
 
 use roost_breaks::broken;
 use roost_format::TxId;
@@ -42,12 +45,16 @@ pub(super) fn judge(
         context.view.witness = request.gate.and_then(|gate| gate.witness);
     }
 
-    // SQL that reads no table takes no snapshot, so its connection may have seen nothing for long. Outside a
-    // transaction it ran on the schema of the durable state, or of a later one that the connection has seen.
-    let floor = request.gate.filter(|_| !request.in_transaction()).map(|gate| gate.durable);
-    let trace = Trace { shown: trace.shown.map(|it| it.max(floor.unwrap_or_default())), ..trace };
+    // The `ROLLBACK` of a lost reader shows nothing, and stands for its transaction like that of any other.
+    let readers = sequel.reader.and_then(|reader| reader.snapshot);
+    let last_shown = trace.shown.or(readers);
+    // SQL that reads no table takes no snapshot, so its connection may have seen nothing for long. It ran on
+    // the schema of the durable state, or of a later one that the connection has seen.
+    let is_earlier = trace.came_with_snapshot || readers.is_some() && last_shown == readers;
+    let floor = request.gate.filter(|_| !is_earlier).map(|gate| gate.durable);
+    let last_shown = last_shown.map(|it| it.max(floor.unwrap_or_default()));
     // A lost reader's snapshot may be newer than all that this connection has seen.
-    let seen = context.view.seen().max(trace.shown.max(floor).unwrap_or_default());
+    let seen = context.view.seen().max(last_shown.max(floor).unwrap_or_default());
     // All versions from that one to the snapshot give this reply. The durable one has every acknowledged commit.
     let oldest = match request.gate {
         Some(Gate { durable, .. }) if durable < seen && !writes && !settles => {
@@ -59,7 +66,7 @@ pub(super) fn judge(
         (trace.touched_data || settles && !broken!(AProvisionalEndPassesNoGate)).then_some(oldest);
     let shown = match sequel.reader {
         Some(reader) if !trace.touched_data && trace.keeps_snapshot => reader.snapshot,
-        _ => trace.shown.or(saw).map(|shown| shown.min(oldest)),
+        _ => last_shown.or(saw).map(|shown| shown.min(oldest)),
     };
 
     let has_snapshot = context.view.footprint().is_some();

@@ -35,6 +35,8 @@ pub struct Trace {
     pub shown: Option<TxId>,
     /// See [`Executed::is_lost`](crate::Executed::is_lost).
     pub is_lost: bool,
+    /// Its transaction had taken a snapshot in an earlier request, and was not lost since.
+    pub came_with_snapshot: bool,
     /// It has used no snapshot but the one that its transaction came with.
     pub keeps_snapshot: bool,
     /// One of its transactions has had the write lock between two statements.

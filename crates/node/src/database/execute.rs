@@ -73,8 +73,6 @@ impl OpenDatabase {
         let began = term.tasks.now();
         // As long as it would wait for CPU, which leaves it time to run.
         let patience = (deadline - began).saturating_sub(term.service.config.patience / 4);
-        // A request that reads no page says only when its connection last did, which may be long ago.
-        let oldest_shown = Some(self.timeline.gate.durable()).filter(|_| !request.in_transaction());
         let mut executed = self.engine.execute_in(running, patience, request, key, offload).await?;
         let Some(mut write) = executed.write.take() else {
             if executed.leaves_writes {
@@ -85,6 +83,10 @@ impl OpenDatabase {
         if !first.may_commit {
             drop(write);
             return Err(read_for_next_copy(term, self, request.holder()).await);
+        }
+        if write.is_blank_first_page() && self.timeline.image().record.replaced > TxId(0) {
+            // Taking the write lock must not bring a deleted database back.
+            write.leave_out_pages();
         }
         let planned = match executed.foreign_keys {
             Some(news) => Box::pin(foreign_keys::Update::plan(term, self, request, news)).await?,
@@ -118,8 +120,7 @@ impl OpenDatabase {
         let change = SizeChange::of(&write);
         // A write that changes no page need not have the writer's turn, and another may be asking.
         let asking = self.asking_quota.lock().await;
-        let newest_shown = executed.shown.and(executed.shown.max(oldest_shown));
-        let shown = match newest_shown.filter(|shown: &TxId| *shown < self.engine.txid()) {
+        let shown = match executed.shown.filter(|shown: &TxId| *shown < self.engine.txid()) {
             _ if write.page_bytes() > 0 || request.needs_turn_first() => Shown::ItsOwn,
             _ if executed.is_lost => Shown::Nothing,
             // With no turn, others may have committed since it read. Its own txid would name their rows too.

@@ -4,7 +4,9 @@ use std::num::NonZeroU32;
 
 use futures::future::join;
 use roost_format::{Format, TxId};
-use roost_node::{Account, Caller, Config, Failure, Particulars, ReadMode, Request, Response};
+use roost_node::{
+    Account, Caller, Config, Failure, Node, Particulars, ReadMode, Request, Response,
+};
 use roost_sim::world::BucketFault;
 use serde_json::Value;
 
@@ -63,7 +65,73 @@ fn a_readers_commit_names_its_snapshot_even_once_the_transaction_is_lost() {
         assert_eq!(stage.named(&commit).await, ("ok".into(), snapshot));
         stage.replace_the_owner(0).await;
         assert_eq!(stage.named(&commit).await, ("ok".into(), snapshot));
+        let rollback = batch(None, &baton, &["ROLLBACK"]);
+        assert_eq!(stage.named(&rollback).await, ("ok".into(), snapshot));
     });
+}
+
+#[test]
+fn a_step_with_no_snapshot_names_no_state_from_before_an_acknowledged_commit() {
+    type Steps = &'static [&'static str];
+    let cases: [(Steps, bool, Steps); 5] = [
+        (&["BEGIN"], false, &["SELECT 1"]),
+        (&["BEGIN", "SELECT 1"], false, &["SELECT roost_epoch()", "COMMIT"]),
+        (&["SAVEPOINT s"], false, &["SELEC"]),
+        (&["BEGIN"], true, &["ROLLBACK"]),
+        (&["BEGIN", INSERT], true, &["ROLLBACK", "SELECT 1"]),
+    ];
+    for (first, is_lost, last) in cases {
+        play(1, in_format_5(), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            let baton = stage.must(first).await["baton"].take();
+            if is_lost {
+                stage.sim.sleep(seconds(100)).await;
+            }
+            // Its connection goes back to the pool having seen none of the commits.
+            let reader = stage.must(&["BEGIN", SELECT]).await["baton"].take();
+            stage.must(&[INSERT]).await;
+            stage.must(&[INSERT]).await;
+            stage.named(&batch(None, &reader, &["COMMIT"])).await;
+            let acknowledged = Some(stage.txid().await);
+            let (_, named) = stage.named(&batch(None, &baton, last)).await;
+            assert_eq!(named, acknowledged, "{first:?}, {last:?}");
+        });
+    }
+}
+
+#[test]
+fn a_transaction_that_only_takes_the_write_lock_leaves_a_deleted_database_deleted() {
+    const LOCK: &str = "BEGIN IMMEDIATE";
+    const TEMP: &str = "CREATE TEMP TABLE own(x)";
+    let cases: [(&'static [&'static [&'static str]], bool); 7] = [
+        (&[&[LOCK, "COMMIT"]], false),
+        (&[&[LOCK], &["SELECT 1", "COMMIT"]], false),
+        (&[&["BEGIN EXCLUSIVE", "DROP TABLE IF EXISTS t", "COMMIT", LOCK, "COMMIT"]], false),
+        (&[&[LOCK, "SAVEPOINT s", CREATE, "ROLLBACK TO s", "COMMIT"]], false),
+        (&[&[LOCK, TEMP, "COMMIT"], &[LOCK, "COMMIT"], &[LOCK, CREATE, INSERT, "COMMIT"]], true),
+        (&[&[LOCK, "COMMIT", LOCK], &[CREATE, INSERT, "COMMIT"]], true),
+        (&[&[LOCK, "PRAGMA user_version = 1", "COMMIT"]], true),
+    ];
+    for (requests, exists) in cases {
+        play(2, in_format_5(), move |stage| async move {
+            let account = || Account::own(&name(0));
+            stage.must(&[CREATE, INSERT]).await;
+            let delete =
+                async move |node: Node| node.delete(&account(), Caller::ANY_WRITER, None).await;
+            stage.ask(delete).await.unwrap();
+            let mut baton = Value::Null;
+            for statements in requests {
+                let answer = stage.send(&batch(None, &baton, statements)).await;
+                assert_eq!(told(&answer), "ok", "{statements:?}");
+                baton = answer.unwrap()["baton"].take();
+            }
+            let found = stage.ask(async move |node| node.describe(&account()).await).await;
+            assert_eq!(found.unwrap().is_some(), exists, "{requests:?}");
+            stage.must(&[CREATE, "DELETE FROM t", INSERT]).await;
+            stage.replace_the_owner(0).await;
+            assert_eq!(stage.rows().await, "1");
+        });
+    }
 }
 
 #[test]

@@ -46,7 +46,6 @@ pub struct Runner<'a> {
     pub came_provisional: bool,
     /// Its reply may be held, and so a deferred transaction [reserves](crate::pages::Habits) the writer's turn.
     pub may_reserve: bool,
-    came_with_snapshot: bool,
     /// How many snapshots were taken only to keep the schema fresh, for statements that do not show it.
     unshown_snapshots: u64,
     /// The pipeline closes its stream, and so leaves no transaction open.
@@ -99,6 +98,7 @@ impl<'a> Runner<'a> {
             touched_data,
             shown: None,
             is_lost: false,
+            came_with_snapshot: connection.context().view.footprint().is_some(),
             keeps_snapshot: false,
             had_write_lock: false,
             is_inner_step: true,
@@ -120,7 +120,6 @@ impl<'a> Runner<'a> {
             lost_reader: None,
             came_provisional: false,
             may_reserve: false,
-            came_with_snapshot: connection.context().view.footprint().is_some(),
             unshown_snapshots: 0,
             closes: false,
             trace,
@@ -151,7 +150,8 @@ impl<'a> Runner<'a> {
         stored: &mut BTreeMap<i32, String>,
         reply: &mut Reply,
     ) -> Trace {
-        self.trace.shown = self.came_with_snapshot.then(|| self.connection.context().view.seen());
+        self.trace.shown =
+            self.trace.came_with_snapshot.then(|| self.connection.context().view.seen());
         self.trace.had_write_lock = self.connection.context().view.has_write_lock();
         let close = requests.iter().position(|request| matches!(request, StreamRequest::Close));
         let last = close.and_then(|close| requests[..close].iter().rposition(has_statements));
@@ -274,7 +274,7 @@ impl<'a> Runner<'a> {
             }
             reply.add_unkept(unkept);
         }
-        self.trace.keeps_snapshot = self.came_with_snapshot
+        self.trace.keeps_snapshot = self.trace.came_with_snapshot
             && self.connection.context().view.snapshots_taken == 0
             && !self.read_outside_snapshot;
         self.trace

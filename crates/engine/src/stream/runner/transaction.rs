@@ -14,7 +14,7 @@ impl Runner<'_> {
     /// A deferred transaction tries to write, or ends.
     pub(super) fn note_habit(&self, writes: bool) {
         let view = &mut self.connection.context().view;
-        if let Some(opening) = view.take_opening().filter(|_| self.came_with_snapshot) {
+        if let Some(opening) = view.take_opening().filter(|_| self.trace.came_with_snapshot) {
             view.shared().state.lock().habits.note(opening, writes);
         }
     }
