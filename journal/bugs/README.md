@@ -757,6 +757,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [virtual_keys_tell](virtual_keys_tell.md) | wrong answer | Another stream's read changed what pragmas said of a virtual table's key |
 | [virtual_parent_called_corrupt](virtual_parent_called_corrupt.md) | wrong answer | A foreign key to a virtual table had a sound database called corrupt |
 | [wait_ends_in_failover](wait_ends_in_failover.md) | other broken promise | A wait got 503 in a failover of 15 s |
+| [wait_misses_deletion](wait_misses_deletion.md) | wrong answer | A wait took a deletion for a change if the name was soon used again |
 | [waited_behind_migration](waited_behind_migration.md) | wrong answer | A BEGIN IMMEDIATE that waited behind a migration went on with the schema from before it |
 | [waiting_drop_cascades](waiting_drop_cascades.md) | lost data | A DROP that waited behind a migration passed the guard against cascades |
 | [waiting_imports_keep_memory](waiting_imports_keep_memory.md) | broken promise (P6) | Imports that waited for their turns got another tenant refused |

@@ -42,6 +42,11 @@ impl RequestKey {
         Self::of_client(*b"foreign_keys=OFF")
     }
 
+    /// Of the record that has the txid of the name's last deletion in the place of a request's hash.
+    pub fn of_last_deletion() -> Self {
+        Self::of_client(*b"the last delete ")
+    }
+
     /// Keeps the refusal of a request that came while another had this key.
     pub fn of_reuse(self, request: u64) -> Self {
         Self::of_client(xxhash_rust::xxh3::xxh3_128_with_seed(&self.0, request).to_le_bytes())

@@ -212,6 +212,18 @@ pub(crate) struct Call {
     /// The wait is a tail's. It outlasts the lack of a database, and wants no more than the last durable transaction.
     #[serde(deserialize_with = "roost_format::appended")]
     pub is_for_a_tail: bool,
+    /// Only a wait that is no tail's has one.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub progress: Option<Box<WaitProgress>>,
+}
+
+/// How a wait tells a deletion that came while it waited from one that came before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum WaitProgress {
+    /// It has had no answer yet, so this call is not held.
+    Beginning,
+    /// It has found no transaction after this one. If a later one is a deletion, the database is described as missing.
+    Unchanged(TxId),
 }
 
 impl Call {
@@ -256,6 +268,9 @@ pub(crate) enum Work {
         /// It travels as [`Call::is_for_a_tail`].
         #[serde(skip)]
         is_for_a_tail: bool,
+        /// It travels as [`Call::progress`].
+        #[serde(skip)]
+        progress: Option<WaitProgress>,
     },
     Admin(Box<AdminOp>),
     /// An owner that knows no leases cannot decode this, and so cannot run the SQL without its condition.
@@ -264,12 +279,19 @@ pub(crate) enum Work {
 }
 
 impl Work {
+    /// With no wait.
+    pub const DESCRIBE: Self = Self::Describe { after: None, is_for_a_tail: false, progress: None };
+
     pub fn sql(&self) -> Option<&Sql> {
         if let Self::Sql(sql) | Self::Leased(sql, _) = self { Some(sql) } else { None }
     }
 
     pub fn waits_after(&self) -> Option<TxId> {
         if let Self::Describe { after, .. } = self { *after } else { None }
+    }
+
+    pub fn progress(&self) -> Option<WaitProgress> {
+        if let Self::Describe { progress, .. } = self { *progress } else { None }
     }
 
     /// Whose it is, if it could change anything.

@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_format::{DatabaseRecord, PAGE_BYTES};
+use roost_format::{DatabaseRecord, PAGE_BYTES, RequestKey, TxId};
 use roost_memory::tuning::HELD_CALL_BYTES;
 use roost_protocol::scheduler::Account;
 
-use super::Term;
 use super::admit::{Origin, admit};
 use super::freshness::Freshness;
 use super::gate::pass_gate;
+use super::open::OpenDatabase;
 use super::table::{Absent, IfUnused};
 use super::wake::confirm_unused;
-use crate::cluster::messages::{Call, Outcome};
+use super::{Term, repeats};
+use crate::cluster::messages::{Call, Outcome, WaitProgress};
+use crate::replies::replacements::deleted_at;
 use crate::request::{Damaged, Description, Failure};
 use crate::runtime::purpose::Purpose;
 use crate::runtime::tasks::{unless, until};
@@ -30,6 +32,11 @@ pub(super) async fn describe(
 ) -> Result<Outcome, Absent> {
     let held_until = term.tasks.now() + LONGEST_HOLD.min((call.deadline - term.tasks.now()) / 2);
     let (account, after) = (&call.account(), call.waits_after.as_deref().copied());
+    let (is_first, unchanged) = match call.progress.as_deref() {
+        Some(&WaitProgress::Unchanged(txid)) => (false, Some(txid)),
+        progress => (progress.is_some(), None),
+    };
+    let replaced_since = |record: &DatabaseRecord| unchanged.filter(|&it| record.replaced > it);
     // It is charged before it wakes its database, for which it may wait too.
     let charge = |_| term.service.memory.try_charge_wait(&call.tenant, HELD_CALL_BYTES);
     let _memory = after.map(charge).transpose().map_err(Failure::too_many_waits)?;
@@ -47,7 +54,7 @@ pub(super) async fn describe(
         }
         let exists = when != Condition::Absent && record.exists_with(record.page_count);
         if let DatabaseRecord { owner: None, epoch, txid, page_count, .. } = record
-            && (!exists || Some(txid) > after)
+            && (!exists || Some(txid) > after && replaced_since(&record).is_none())
         {
             let size_bytes = size_bytes(page_count);
             let extent = Some(term.service.backend.extent_of(&record, None));
@@ -75,11 +82,19 @@ pub(super) async fn describe(
             // That commit's segment may have left before this call came, and then is no witness.
             term.wal.log.call_witness(on_arrival.read_lease);
         }
-        let is_changed = || (gate.durable() > after || database.is_over()).then_some(());
-        hold(term, &mut hang_up, held_until, until(&gate.changed, is_changed)).await;
-        // Its epoch may have ended meanwhile.
-        database = enter().await?;
+        if !is_first || latest > after {
+            let is_changed = || (gate.durable() > after || database.is_over()).then_some(());
+            hold(term, &mut hang_up, held_until, until(&gate.changed, is_changed)).await;
+            // Its epoch may have ended meanwhile.
+            database = enter().await?;
+        }
     }
+    let was_deleted = match replaced_since(&database.timeline.image().record) {
+        Some(txid) if database.exists() => {
+            Box::pin(last_deletion(term, &database)).await? > Some(txid)
+        }
+        _ => false,
+    };
     // First, so that the gate covers its newest transaction.
     let backend = &term.service.backend;
     let extent = Some(database.timeline.extent(backend));
@@ -93,7 +108,7 @@ pub(super) async fn describe(
     };
     pass_gate(term, &database, Some(txid), freshness.read_lease, freshness.needs_confirmation)
         .await;
-    let exists = database.timeline.image().record.exists_with(page_count);
+    let exists = !was_deleted && database.timeline.image().record.exists_with(page_count);
     Ok(Outcome::Described(Description {
         owner: Some(term.service.config.name.clone()),
         epoch: database.epoch,
@@ -102,6 +117,17 @@ pub(super) async fn describe(
         exists,
         extent,
     }))
+}
+
+/// `None` if there has been none for ten minutes.
+async fn last_deletion(
+    term: &Arc<Term>,
+    database: &Arc<OpenDatabase>,
+) -> Result<Option<TxId>, Failure> {
+    let holder = term.service.memory.holder(&database.account);
+    repeats::read_old_records(term, database, &holder).await?;
+    let notice = repeats::find(term, database, &holder, RequestKey::of_last_deletion()).await?;
+    Ok(notice.as_ref().map(deleted_at))
 }
 
 async fn find_record(

@@ -29,6 +29,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Frontend;
+use crate::cluster::messages::Work;
 use crate::request::{Failure, Request};
 use crate::tenants::{Entry, Ledgers};
 use crate::timeline::deferred::defer;
@@ -365,7 +366,7 @@ impl Frontend {
         name: DatabaseName,
     ) -> Result<Vec<Value>, Failure> {
         let account = Account { tenant: quota.tenant.clone(), database: name.clone() };
-        let found = self.measure(&account, (None, false), None).await?;
+        let found = self.measure(&account, Work::DESCRIBE, None).await?;
         let txid = if found.owner.is_some() { found.txid } else { Entry::LAST };
         let entry = Entry { name, bytes: charge(found.size_bytes), epoch: found.epoch, txid };
         Ok([SET, SETTLE].map(|sql| statement(sql, row(&entry))).into())

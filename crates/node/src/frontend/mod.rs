@@ -13,7 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roost_engine::{Caller, Course};
 use roost_format::v1::FormerKey;
-use roost_format::{Format, RequestKey, TxId};
+use roost_format::{Format, RequestKey};
 use roost_protocol::leases::Leasing;
 use roost_protocol::pauses::Pauses;
 use roost_protocol::scheduler::Account;
@@ -193,16 +193,16 @@ impl Frontend {
         account: &Account,
         read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
-        Ok(Some(self.measure(account, (None, false), read).await?).filter(|found| found.exists))
+        Ok(Some(self.measure(account, Work::DESCRIBE, read).await?).filter(|found| found.exists))
     }
 
     async fn measure(
         self: &Arc<Self>,
         account: &Account,
-        (after, is_for_a_tail): (Option<TxId>, bool),
+        describe: Work,
         read: Option<ReadMode>,
     ) -> Result<Description, Failure> {
-        let work = (Work::Describe { after, is_for_a_tail }, read.unwrap_or(self.config.reads));
+        let work = (describe, read.unwrap_or(self.config.reads));
         match router::route(self, account.clone(), work, None, Arrival::at(self.tasks.now())).await
         {
             Ok(Outcome::Described(description)) => Ok(description),

@@ -370,6 +370,7 @@ impl Journey<'_> {
             former_key: self.former_key.map(Box::new),
             waits_after: self.work.waits_after().map(Box::new),
             is_for_a_tail: matches!(self.work, Work::Describe { is_for_a_tail: true, .. }),
+            progress: self.work.progress().map(Box::new),
             read: Some(self.read),
             particulars: self.work.caller().map(|caller| caller.particulars).unwrap_or_default(),
             entry,

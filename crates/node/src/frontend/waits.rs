@@ -3,6 +3,9 @@
 //! The wait lives here, as a series of calls that the owner holds for some seconds each. So it outlasts
 //! a failover, and what it returns has passed the output gate like any other description.
 //!
+//! A deletion ends a wait even if the name is in use again by the time of its next call. So the first call is answered
+//! at once, and if nothing had changed by then, all later ones ask about deletions since. See [`WaitProgress`].
+//!
 //! Waits that ask the same [`Question`] share one call, so a crowd costs its owner no more than one client does.
 //! A wait takes a description only from a call that began after the wait did. An earlier call may have read
 //! the database before a commit that the client knows of, and its witness proves nothing about a later time.
@@ -21,6 +24,7 @@ use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::Frontend;
+use crate::cluster::messages::{WaitProgress, Work};
 use crate::request::{Description, Failure, ReadMode, Request, Response};
 use crate::runtime::tasks::unless;
 use crate::world::BoxFuture;
@@ -46,6 +50,7 @@ struct Question {
     /// `None` asks for the database as it is, at the end of a wait's time.
     after: Option<TxId>,
     is_for_a_tail: bool,
+    progress: Option<WaitProgress>,
     read: Option<ReadMode>,
 }
 
@@ -124,7 +129,8 @@ impl Frontend {
         read: Option<ReadMode>,
     ) -> Result<Option<Description>, Failure> {
         let (account, after) = (account.clone(), Some(after));
-        self.wait(Question { account, after, is_for_a_tail: false, read }, limit).await
+        let progress = Some(WaitProgress::Beginning);
+        self.wait(Question { account, after, is_for_a_tail: false, progress, read }, limit).await
     }
 
     /// Runs a request as a read once a transaction after `after` is durable, or when `limit` has passed.
@@ -142,8 +148,13 @@ impl Frontend {
         let memory = self.service.memory.try_charge_wait(&request.tenant, request.body.len());
         let _body = memory.map_err(Failure::too_many_waits)?;
         let account = Account { tenant: request.tenant.clone(), database: request.name.clone() };
-        let question =
-            Question { account, after: Some(after), is_for_a_tail: true, read: request.read };
+        let question = Question {
+            account,
+            after: Some(after),
+            is_for_a_tail: true,
+            progress: None,
+            read: request.read,
+        };
         let found = self.wait(question, limit).await?;
         let witnessed = found.ok_or_else(|| Failure::no_database(&request.name))?.txid;
         // Boxed, or an idle tail would have room for them.
@@ -157,27 +168,27 @@ impl Frontend {
 
     async fn wait(
         self: &Arc<Self>,
-        question: Question,
+        mut question: Question,
         limit: Duration,
     ) -> Result<Option<Description>, Failure> {
         let number = self.waits.next_number.fetch_add(1, SeqCst);
+        let tenant = question.account.tenant.clone();
         let wait = async {
-            match self.tasks.within(limit, self.until_changed(&question, number)).await {
+            match self.tasks.within(limit, self.until_changed(&mut question, number)).await {
                 Some(changed) => changed,
                 None => {
-                    let as_it_is =
-                        Question { after: None, is_for_a_tail: false, ..question.clone() };
-                    self.ask(&as_it_is, number).await
+                    (question.after, question.is_for_a_tail) = (None, false);
+                    self.ask(&question, number).await
                 }
             }
         };
-        let found = self.while_waiting(&question.account.tenant, std::pin::pin!(wait)).await?;
+        let found = self.while_waiting(&tenant, std::pin::pin!(wait)).await?;
         Ok(Some(found).filter(|found| found.exists))
     }
 
     async fn until_changed(
         self: &Arc<Self>,
-        question: &Question,
+        question: &mut Question,
         wait_number: u64,
     ) -> Result<Description, Failure> {
         let mut was_refused = false;
@@ -185,7 +196,13 @@ impl Frontend {
             let asked = self.tasks.now();
             match self.ask(question, wait_number).await {
                 Ok(found) if found.exists && Some(found.txid) <= question.after => {
-                    was_refused = false
+                    was_refused = false;
+                    if question.progress == Some(WaitProgress::Beginning) {
+                        // Not the txid found: no witness backs this answer, so it may be from before a deletion
+                        // that the client has seen.
+                        question.progress = question.after.map(WaitProgress::Unchanged);
+                        continue;
+                    }
                 }
                 Ok(found) if !found.exists && question.is_for_a_tail => was_refused = false,
                 // The owner may have held a call for much of its time, so only the next has enough for a
@@ -230,8 +247,9 @@ impl Frontend {
         let listing = Listing { frontend: self.clone(), question: question.clone(), number };
         let call: Call = Box::pin(async move {
             let (listing, _memory) = (listing, memory);
-            let Question { account, after, is_for_a_tail, read } = &listing.question;
-            listing.frontend.measure(account, (*after, *is_for_a_tail), *read).await
+            let Question { ref account, after, is_for_a_tail, progress, read } = listing.question;
+            let work = Work::Describe { after, is_for_a_tail, progress };
+            listing.frontend.measure(account, work, read).await
         });
         let call = call.shared();
         calls.insert(question.clone(), (number, call.downgrade().expect("it has not been polled")));

@@ -1,7 +1,7 @@
 //! The idempotency record that a deletion, an import or a fork leaves.
 
 use bytes::Bytes;
-use roost_format::IdempotencyRecord;
+use roost_format::{IdempotencyRecord, RequestKey, TxId};
 
 use super::identity::Identity;
 use crate::cluster::admin::{Answer, Replacement};
@@ -16,6 +16,17 @@ pub(crate) fn own_record(replacement: &Replacement, existed: bool) -> Idempotenc
     // Deleting nothing binds its key too, or a late copy could delete what is made afterwards.
     let reply = if existed || !replacement.kind.is_deletion() { DONE } else { WAS_MISSING };
     Identity::of(replacement).record(Bytes::from(reply))
+}
+
+/// What a deletion leaves beside that, so that a wait learns of it even if the name is used again at once.
+/// Like any record it outlasts failovers and later replacements for ten minutes, which is longer than any wait.
+pub(crate) fn deletion_notice(TxId(txid): TxId) -> IdempotencyRecord {
+    IdempotencyRecord::new(RequestKey::of_last_deletion(), txid, Bytes::from("{}"))
+}
+
+/// The txid that a [`deletion_notice`] was made for.
+pub(crate) fn deleted_at(notice: &IdempotencyRecord) -> TxId {
+    TxId(notice.request)
 }
 
 /// What a request is told that finds the idempotency record of an earlier copy.

@@ -212,7 +212,7 @@ impl<'a> NewContents<'a> {
         if self.has_checked_indexes {
             last.note_indexes_checked();
         }
-        let own = &match last.additions_mut() {
+        let own = match last.additions_mut() {
             Some(additions) => {
                 additions.folded.lost_keys = lost_keys;
                 additions.folded.expect_timers(self.may_have_timers);
@@ -222,7 +222,9 @@ impl<'a> NewContents<'a> {
         };
         // The layers are about to go. A salvage carries over no more than their key tables have.
         last.idempotency_records.iter_mut().for_each(|block| block.replies_at = None);
-        last.idempotency_records.push(IdempotencyBlock::pack(std::slice::from_ref(own), last.age));
+        let notice = self.is_deletion.then(|| replacements::deletion_notice(last.txid.next()));
+        let added = Vec::from_iter([own].into_iter().chain(notice));
+        last.idempotency_records.push(IdempotencyBlock::pack(&added, last.age));
         marker::make_sure(&writer.backend, &mut last).await;
         if let Some(parent) = contents.lender() {
             last.life.forks.add_loan(parent.clone(), last.epoch);

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use roost_format::TxId;
+use roost_format::{Format, Point, TxId};
 use roost_node::{Account, Caller, Config, Failure, Node};
 use roost_sim::Unanswered;
 use roost_sim::world::{BucketFault, Cut, Machine};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds, sleepy};
+use crate::repeats::{NEW, batch};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, forgetful, name, play, seconds, sleepy};
 
 async fn wait(
     stage: &Stage,
@@ -94,6 +95,65 @@ fn a_wait_outlasts_sleeps_and_ends_at_its_limit_or_with_a_deletion() {
             async |node: Node| node.delete(&Account::own(&name(0)), Caller::ANY_WRITER, None).await;
         let change = async { stage.call(via, delete).await.unwrap() };
         assert_eq!(across(&stage, (via, txid), seconds(2), change).await, None);
+    });
+}
+
+/// Deletes the database, and has another in its place as soon as can be.
+async fn delete_and_use_again(stage: &Stage, via: Machine, by_a_fork: bool) {
+    let (own, other) = (Account::own(&name(0)), Account::own(&name(1)));
+    let replace = async move |node: Node| {
+        node.delete(&own, Caller::ANY_WRITER, None).await?;
+        if by_a_fork { node.fork(&other, &own, Caller::ANY_WRITER, None).await } else { Ok(()) }
+    };
+    stage.call(via, replace).await.unwrap();
+    if !by_a_fork {
+        stage.request(via, batch(None, NEW, &["CREATE TABLE t(x)"])).await.unwrap();
+    }
+}
+
+#[test]
+fn a_deletion_ends_a_wait_even_if_the_name_is_in_use_again_before_the_wait_can_look() {
+    let cases = [Format::V4, Format::V5].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((format, by_a_fork), limit_s) in cases.flat_map(|it| [(it, 4), (it, 60)]) {
+        play(3, forgetful(Config { format, ..config() }), move |stage| async move {
+            stage.run(1, &["CREATE TABLE t(x)"]).await;
+            let via = stage.running()[0];
+            // An earlier deletion must neither end the wait, nor hide the later one.
+            stage.must(&["CREATE TABLE t(x)"]).await;
+            delete_and_use_again(&stage, via, by_a_fork).await;
+            let (txid, clock) = (TxId(stage.txid().await), stage.clone());
+            let held_up = async move |node: Node| {
+                let account = Account::own(&name(0));
+                let mut wait =
+                    Box::pin(node.wait_for_change(&account, txid, seconds(limit_s), None));
+                // Its task is held up from within the first held call until long after that has ended.
+                select(&mut wait, Box::pin(clock.sim.sleep(seconds(1)))).await;
+                clock.sim.sleep(seconds(15)).await;
+                Ok(wait.await?.map(|found| found.txid))
+            };
+            let change = async {
+                stage.sim.sleep(seconds(10)).await;
+                delete_and_use_again(&stage, via, by_a_fork).await;
+            };
+            assert_eq!(join(stage.call(via, held_up), change).await.0, Ok(None));
+            // To a wait that begins now, that is a change like any other.
+            assert!(wait(&stage, via, txid, seconds(60)).await.unwrap() > Some(txid));
+        });
+    }
+}
+
+#[test]
+fn a_restore_ends_a_wait_as_a_change_even_just_after_a_deletion() {
+    play(3, config(), async |stage| {
+        let via = stage.running()[0];
+        stage.must(&["CREATE TABLE t(x)"]).await;
+        delete_and_use_again(&stage, via, false).await;
+        let txid = TxId(stage.txid().await);
+        let restore = async move |node: Node| {
+            node.restore(&Account::own(&name(0)), Point::TxId(txid), Caller::ANY_WRITER, None).await
+        };
+        let change = async { assert_eq!(stage.call(via, restore).await, Ok(txid.next())) };
+        assert_eq!(across(&stage, (via, txid), seconds(2), change).await, Some(txid.next()));
     });
 }
 
