@@ -38,7 +38,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
 | [failover_on_a_troubled_bucket](failover_on_a_troubled_bucket.md) | broken promise (P5) | A failover can take over 20 s while the whole bucket is also slow, stalling or lossy (fixed in part) |
 | [failover_waits_for_dns](failover_waits_for_dns.md) | broken promise (P5) | A failover stops while names cannot be looked up |
-| [fence_outlasts_table_swap](fence_outlasts_table_swap.md) | wrong answer | A timer's fence holds after the timer was set again in a table with another name |
 | [flood_refuses_the_innocent](flood_refuses_the_innocent.md) | broken promise (D70) | In a flood, a calm tenant's requests can be shed (open for calm tenants. It does not befall a step of a transaction) |
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) (fixed in part) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
@@ -201,6 +200,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [breakpoint_answer_used_twice](breakpoint_answer_used_twice.md) | wrong answer | One answer at a breakpoint approved two questions |
 | [bucket_listing_never_ends](bucket_listing_never_ends.md) | hang | `roost list --bucket` asked for the same objects for ever |
 | [bucket_reader_becomes_a_node](bucket_reader_becomes_a_node.md) | security | Reading the bucket was enough to pass for a node |
+| [bulk_write_ends_other_timers_fence](bulk_write_ends_other_timers_fence.md) | broken promise | A commit that wrote over 4,096 timers ended the fences of others |
 | [busy_step_never_times_out](busy_step_never_times_out.md) | hang | A step whose nodes kept calling tasks never timed out |
 | [bytearray_fails_run](bytearray_fails_run.md) | broken promise (D92) | A `bytearray` in the state failed every run |
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
@@ -310,6 +310,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
 | [fast_clock_drops_revocations](fast_clock_drops_revocations.md) | security | An edit through a node with a fast clock revived tokens |
 | [feed_misses_change_at_upgrade](feed_misses_change_at_upgrade.md) | wrong answer | The feed missed deletions and imports that came just after an upgrade |
+| [fence_outlasts_table_swap](fence_outlasts_table_swap.md) | wrong answer | A timer's fence held after the timer was set again in a table with another name |
 | [first_forks_queue_on_marker](first_forks_queue_on_marker.md) | hang | A burst of a template's first forks was mostly refused |
 | [first_write_after_upgrade_has_no_before](first_write_after_upgrade_has_no_before.md) | wrong answer | No time could undo a database's first write after an upgrade |
 | [fleet_set_over_lost_settings](fleet_set_over_lost_settings.md) | lost data, and security | Changing one setting while `settings` was missing loosened the others |

@@ -276,7 +276,7 @@ impl Sandbox {
             let [.., view_or_trigger] = texts;
             usage.may_read_temp |= view_or_trigger.is_some() && self.used_temp;
             let [first, second, schema, _] = texts.map(Option::unwrap_or_default);
-            self.timer_writes.has_dropped_or_altered |= match code {
+            usage.drops_or_alters_timers |= match code {
                 SQLITE_DROP_TABLE => is_timers(schema, first),
                 SQLITE_ALTER_TABLE => is_timers(first, second),
                 _ => false,

@@ -40,6 +40,7 @@ pub struct Usage {
     pub calls_like: bool,
     pub reads_a_lease: bool,
     pub writes_timers: bool,
+    pub drops_or_alters_timers: bool,
     /// It creates a TEMP object, or inserts into one.
     pub adds_to_temp: bool,
     pub creates_trigger: bool,

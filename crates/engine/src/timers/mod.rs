@@ -59,10 +59,16 @@ pub(crate) fn review(
     request: &Request,
     connection: &Connection,
 ) -> Result<Review, ExecuteError> {
-    let Some(schedule) = shared.schedule.get() else { return Ok(Review::default()) };
     let mut context = connection.context();
     let Context { view, sandbox, schema, .. } = &mut *context;
-    let has_set_anew = sandbox.timer_writes.has_committed_a_row(connection.is_autocommit())
+    if connection.is_autocommit() {
+        sandbox.timer_writes.handle_autocommit();
+    }
+    let Some(schedule) = shared.schedule.get() else {
+        sandbox.timer_writes.end_request(view.has_write_lock());
+        return Ok(Review::default());
+    };
+    let has_set_anew = !sandbox.timer_writes.committed().is_empty()
         && view.has_turn()
         && (sandbox.timer_writes.may_be_any() || !broken!(ATriggersTimerIsUnseen));
     let may_be_changed = has_set_anew
@@ -119,8 +125,11 @@ fn follow_writes(
     let mut after = Timers { waiting: Waiting::NoTable, handouts: before.handouts.clone() };
     let mut sets_any = false;
     if let Some(table) = table {
-        let is_unseen = writes.may_be_any() && !table.has_rowids || is_new(before.waiting, writes);
-        if let Some(rowids) = is_unseen.then_some(i64::MIN..=i64::MAX).or(writes.span()) {
+        let written = writes.committed();
+        // The table may have got its name or its columns in these commits, with rows that no hook has seen.
+        let is_new = before.waiting == Waiting::NoTable || written.are_all;
+        let is_unseen = writes.may_be_any() && !table.has_rowids || is_new;
+        if let Some(rowids) = is_unseen.then_some(i64::MIN..=i64::MAX).or(written.span()) {
             sets_any = table.check(rowids).map_err(explain)?.map_err(bad_timer)?;
         }
         let kept = table.with_finder(|find| {
@@ -128,7 +137,8 @@ fn follow_writes(
             for handout in &before.handouts {
                 let is_kept = match handout.of {
                     Handed::Row(hash) => find(&handout.name)?.is_some_and(|it| {
-                        let is_written = table.has_rowids && writes.has(it.row.rowid);
+                        let is_written =
+                            written.are_all || table.has_rowids && written.has(it.row.rowid);
                         it.hash == hash && (!is_written || broken!(ARewriteLeavesATimersFence))
                     }),
                     Handed::Lease(_) => true,
@@ -143,11 +153,6 @@ fn follow_writes(
         after.handouts.retain(|it| !it.is_of_a_row());
     }
     Ok((after != *before || sets_any).then(|| news(before, after, sets_any)))
-}
-
-/// Whether the table may have got its name or its columns in these commits, with rows that no hook has seen.
-fn is_new(before: Waiting, writes: &TimerWrites) -> bool {
-    before == Waiting::NoTable || writes.has_dropped_or_altered
 }
 
 fn hand_out(

@@ -166,6 +166,8 @@ fn a_timer_that_keeps_failing_comes_with_growing_pauses_and_is_shown() {
 fn a_fence_ends_when_its_row_is_written_and_not_otherwise() {
     const TRIGGER: &str =
         "CREATE TRIGGER r AFTER INSERT ON t BEGIN UPDATE roost_timers SET due_ms = 0; END";
+    const AWAY: &str = "ALTER TABLE roost_timers RENAME TO old";
+    const BACK: &str = "ALTER TABLE old RENAME TO roost_timers";
     let ending: &[&[&str]] = &[
         &[SET],
         &["UPDATE roost_timers SET payload = payload"],
@@ -180,8 +182,16 @@ fn a_fence_ends_when_its_row_is_written_and_not_otherwise() {
         &[TRIGGER, "INSERT INTO t VALUES (1)"],
         &["DROP TABLE roost_timers"],
         &["DROP TABLE roost_timers", CREATE, SET],
-        &["ALTER TABLE roost_timers RENAME TO old"],
+        &[AWAY],
         &["ALTER TABLE roost_timers ADD COLUMN more"],
+        &["BEGIN", AWAY, "UPDATE old SET due_ms = 0", BACK, "COMMIT"],
+        &[AWAY, "UPDATE old SET due_ms = 0", BACK, "BEGIN IMMEDIATE"],
+        &[
+            "CREATE TABLE old(name PRIMARY KEY, due_ms, payload) WITHOUT ROWID",
+            "INSERT INTO old SELECT * FROM roost_timers",
+            "DROP TABLE roost_timers",
+            BACK,
+        ],
         &["SAVEPOINT s", SET, "SAVEPOINT s", "ROLLBACK TO s", "RELEASE s", "RELEASE s"],
     ];
     let sparing: &[&[&str]] = &[
@@ -198,6 +208,11 @@ fn a_fence_ends_when_its_row_is_written_and_not_otherwise() {
             "COMMIT",
         ],
         &["BEGIN", "UPDATE roost_timers SET due_ms = 0"],
+        &["BEGIN", "DROP TABLE roost_timers", "ROLLBACK", "INSERT INTO t VALUES (1)"],
+        &["SAVEPOINT s", AWAY, "ROLLBACK TO s", "CREATE TABLE more(x)", "RELEASE s"],
+        &["CREATE TABLE more(x)", "BEGIN", AWAY],
+        &["CREATE TABLE more(x)", "BEGIN", SET],
+        &["EXPLAIN DROP TABLE roost_timers", "ALTER TABLE t RENAME TO more"],
         &["CREATE INDEX by_time ON roost_timers(due_ms)", "VACUUM"],
         &["CREATE TEMP TABLE roost_timers(name, due_ms, payload)", SET, "INSERT INTO t VALUES (1)"],
     ];
