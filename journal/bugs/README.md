@@ -707,6 +707,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [temp_view_keeps_columns](temp_view_keeps_columns.md) | wrong answer | A TEMP view gave one column's values under another's name |
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
+| [thawed_node_old_keys](thawed_node_old_keys.md) | security | A node that was paused across a rotation accepted the removed key |
 | [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases |
 | [time_after_upgrade](time_after_upgrade.md) | wrong answer | Just after an upgrade, a time could name a later state |
 | [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds |

@@ -3,6 +3,7 @@
 mod bucket_settings;
 mod crash;
 mod dev;
+mod following;
 mod logs;
 mod purge;
 mod security;

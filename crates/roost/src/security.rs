@@ -4,7 +4,6 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::BoolishValueParser;
@@ -12,8 +11,7 @@ use roost_api::token::PublicKeys;
 use roost_api::{Guard, Origin, Tls, Verifier};
 use roost_node::{Config, Node, StaysOut};
 
-/// Files are read again rather than watched, which also works for a mounted secret or over NFS.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+use crate::following::follow;
 
 #[derive(clap::Args)]
 #[group(id = "security")]
@@ -132,23 +130,23 @@ fn follow_keys(file: &Path) -> Result<Guard> {
     let is_empty = keys.ids().is_empty();
     ensure!(!is_empty, "{} holds no public key; `roost token keygen` makes one", file.display());
     let verifier = Arc::new(Verifier::new(keys));
-    let (guard, file) = (Guard::Tokens(verifier.clone()), file.to_owned());
-    follow("keys", vec![file.clone()], vec![pem], move |found| {
+    let (following, file) = (verifier.clone(), file.to_owned());
+    let freshness = follow("keys", (vec![file.clone()], vec![pem]), move |found| {
         let pem = found.as_ref().map_or(&[][..], |contents| &contents[0]);
         let ids = |keys: &PublicKeys| Vec::from_iter(keys.ids().iter().map(ToString::to_string));
         let parsed = PublicKeys::from_pem(pem).map_err(|bad| bad.to_string());
         match found.as_ref().map_err(|_| "it is missing or unreadable".to_owned()).and(parsed) {
             Ok(keys) if keys.ids().is_empty() => {
-                verifier.set_keys(keys);
+                following.set_keys(keys);
                 tracing::error!(file = %file.display(), "the file holds no key, so every token is refused");
             }
             Ok(keys) => {
                 let ids = ids(&keys);
-                verifier.set_keys(keys);
+                following.set_keys(keys);
                 tracing::info!(?ids, "tokens are now accepted from these keys");
             }
             Err(why) => {
-                let ids = ids(&verifier.handle_bad_file(pem, why.clone()));
+                let ids = ids(&following.handle_bad_file(pem, why.clone()));
                 tracing::error!(
                     file = %file.display(),
                     why = found.as_ref().err().unwrap_or(&why),
@@ -158,7 +156,8 @@ fn follow_keys(file: &Path) -> Result<Guard> {
             }
         }
     })?;
-    Ok(guard)
+    verifier.catch_up_by(move || freshness.catch_up());
+    Ok(Guard::Tokens(verifier))
 }
 
 fn follow_certificate(chain: PathBuf, key: PathBuf) -> Result<Tls> {
@@ -166,7 +165,7 @@ fn follow_certificate(chain: PathBuf, key: PathBuf) -> Result<Tls> {
     let tls = Tls::new(&contents[0], &contents[1])
         .with_context(|| format!("cannot use {} with {}", chain.display(), key.display()))?;
     let following = tls.clone();
-    follow("certificate", vec![chain, key], contents, move |found| {
+    follow("certificate", (vec![chain, key], contents), move |found| {
         let replace = |new: Vec<Vec<u8>>| following.replace(&new[0], &new[1]);
         match found.and_then(|new| replace(new).map_err(|bad| bad.to_string())) {
             Ok(()) => tracing::info!("the certificate has been replaced"),
@@ -174,30 +173,4 @@ fn follow_certificate(chain: PathBuf, key: PathBuf) -> Result<Tls> {
         }
     })?;
     Ok(tls)
-}
-
-/// Gives `apply` the files, or why they cannot be read, when they have
-/// changed and then stayed the same for one more look, so that
-/// it is not given a file that is half written. A thread, because a file system can hang.
-fn follow(
-    what: &'static str,
-    files: Vec<PathBuf>,
-    contents: Vec<Vec<u8>>,
-    apply: impl Fn(Result<Vec<Vec<u8>>, String>) + Send + 'static,
-) -> Result<()> {
-    let explain = |error: anyhow::Error| format!("{error:#}");
-    let (mut handled, mut last) = (Ok(contents.clone()), Ok(contents));
-    let look_for_ever = move || {
-        loop {
-            std::thread::sleep(LOOK_EVERY);
-            let found: Result<Vec<_>, _> = files.iter().map(|f| read(f).map_err(explain)).collect();
-            if found == last && found != handled {
-                handled = found.clone();
-                apply(found.clone());
-            }
-            last = found;
-        }
-    };
-    std::thread::Builder::new().name(what.to_owned()).spawn(look_for_ever)?;
-    Ok(())
 }

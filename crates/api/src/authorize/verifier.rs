@@ -1,7 +1,7 @@
 //! Checking a token's signature once, and its key and its times on every use.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -20,6 +20,8 @@ pub struct Verifier {
     removed: RwLock<HashSet<Signer>>,
     /// Why the file of keys cannot be used as it now is.
     fault: RwLock<Option<String>>,
+    /// Returns once any change to the file of keys that is overdue has been applied.
+    catch_up: OnceLock<Box<dyn Fn() + Send + Sync>>,
     settings: RwLock<SettingsRecord>,
     /// By a hash, so that memory holds no token and a lookup's time tells nothing of one. Only
     /// signed tokens get in, so a stranger cannot push the others out.
@@ -40,9 +42,15 @@ impl Verifier {
             keys,
             removed,
             fault: RwLock::default(),
+            catch_up: OnceLock::new(),
             settings: RwLock::default(),
             signed: Cache::new(MAX_REMEMBERED),
         }
+    }
+
+    /// Has `catch_up` called before each use of the keys. It is told once.
+    pub fn catch_up_by(&self, catch_up: impl Fn() + Send + Sync + 'static) {
+        assert!(self.catch_up.set(Box::new(catch_up)).is_ok());
     }
 
     pub fn set_settings(&self, settings: SettingsRecord) {
@@ -70,10 +78,12 @@ impl Verifier {
 
     /// A key that is merely unknown here may be a new one, which another node has been given first.
     pub fn was_removed(&self, signer: Signer) -> bool {
+        self.catch_up.get().inspect(|catch_up| catch_up());
         self.removed.read().contains(&signer)
     }
 
     pub fn verify(&self, token: &str, now: UnixTime) -> Result<Access, BadToken> {
+        self.catch_up.get().inspect(|catch_up| catch_up());
         self.check(token, now).map_err(|refusal| match (refusal, &*self.fault.read()) {
             (BadToken::UnknownSigner, Some(fault)) => BadToken::BadKeysFile(fault.clone()),
             (refusal, _) => refusal,

@@ -1,0 +1,14 @@
+# thawed_node_old_keys: a node that was paused across a rotation accepted the removed key
+
+**Status:** fixed. **Kind:** security. **Found by** an independent tester.
+
+**How it showed.** A node was stopped for 5 s while its file of keys was replaced. Of the requests that waited for it, 20 of 20 writes under the removed key were committed, and 20 of 20 under the new key got 401.
+
+**Cause.** A thread reads the file every 500 ms, and applies a change at the second look. The waiting requests were judged before that.
+
+**Fix.** The thread notes when the keys in force were last what the file held. If that is over 1.5 s ago, whatever consults the keys first waits for the thread: a new token, a WebSocket's call, or a request that is checked again before it runs.
+It waits 1.5 s at most, and only once, so a node whose file system hangs still serves with the keys that it has.
+
+**Test.** `tests/repro/thawed_node_old_keys.py`.
+
+**Cost.** Each use of the keys reads the monotonic clock. After a pause, the threads for requests stand still for half a second if the file has changed, and for about a millisecond if not.
