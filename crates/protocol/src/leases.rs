@@ -13,6 +13,8 @@
 //! whole stored `ttl` from there. So a renewal does commit if the stored lease would not make a successor
 //! wait that long, because it has lapsed or has a shorter `ttl`.
 
+mod told;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +25,8 @@ use roost_format::{
     put_lease,
 };
 use serde::{Deserialize, Serialize};
+
+pub use self::told::Told;
 
 /// What a request asks about a lease.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use roost_breaks::broken;
 use roost_format::{Changes, PAGE_BYTES, Page, PageNo, TxId};
-use roost_protocol::leases::{LeaseState, LeaseTable};
+use roost_protocol::leases::{LeaseState, LeaseTable, Told};
 use roost_protocol::read_lease::Needed;
 
 use super::habits::{Habits, Opening};
@@ -95,6 +95,8 @@ pub struct View {
     seen: TxId,
     /// The newest transaction to have changed a page that its stream has read.
     relied_on: TxId,
+    /// By this request, and by earlier ones of its transaction.
+    leases_told: Option<Box<Told>>,
     failure: Option<ExecuteError>,
 }
 
@@ -131,6 +133,7 @@ impl View {
             own_changes: ChangeCounter::default(),
             seen,
             relied_on: TxId::default(),
+            leases_told: None,
             failure: None,
         }
     }
@@ -329,11 +332,17 @@ impl View {
             self.begin_read();
         }
         let now = self.shared.engine.env.now();
-        let (state, needs_owner) =
-            self.snapshot.as_ref().expect("it has one").leases.tell(name, now);
+        let latest = self.shared.state.lock().history.head().leases.clone();
+        let tables = [&self.snapshot.as_ref().expect("it has one").leases, &latest];
+        let (state, needs_owner) = self.leases_told.get_or_insert_default().ask(name, tables, now);
         self.snapshot.take_if(|_| !has_snapshot);
         self.rely_on_all();
         if needs_owner { self.need_owner().map(|()| state) } else { Ok(state) }
+    }
+
+    /// At a request's end, for its commit. A transaction that is still open keeps a copy.
+    pub fn take_leases_told(&mut self) -> Option<Box<Told>> {
+        if self.snapshot.is_some() { self.leases_told.clone() } else { self.leases_told.take() }
     }
 
     pub fn may_write(&self) -> bool {

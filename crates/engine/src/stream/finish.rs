@@ -9,7 +9,7 @@ use roost_breaks::broken;
 use roost_format::{Changes, TxId};
 use roost_hrana::{Notice, Place, Reply, Unkept};
 use roost_memory::Use;
-use roost_protocol::leases::LeaseTable;
+use roost_protocol::leases::{LeaseTable, Told};
 
 use super::foreign_keys::{ForeignKeys, KeysNews};
 use super::owing::judge;
@@ -56,6 +56,8 @@ pub struct Executed {
     pub foreign_keys: Option<KeysNews>,
     /// It must be published with the write.
     pub timers: Option<Box<TimerNews>>,
+    /// Its write may rest on this.
+    pub leases_told: Option<Box<Told>>,
 }
 
 impl From<Answer> for Executed {
@@ -71,6 +73,7 @@ impl From<Answer> for Executed {
             write: None,
             foreign_keys: None,
             timers: None,
+            leases_told: None,
         }
     }
 }
@@ -342,6 +345,7 @@ fn finish(
     let settings = Settings::read(&connection);
     sql::forget_empty_temp(&connection);
     connection.context().view.end_request();
+    let leases_told = connection.context().view.take_leases_told();
     ticket.commits = connection.context().view.has_commits();
     if let Some(failure) = connection.context().view.failure() {
         return Err(failure.clone());
@@ -408,7 +412,15 @@ fn finish(
         finished.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))?;
         None
     };
-    Ok(Executed { leaves_writes, has_failed, write, foreign_keys, timers, ..answer.into() })
+    Ok(Executed {
+        leaves_writes,
+        has_failed,
+        write,
+        foreign_keys,
+        timers,
+        leases_told,
+        ..answer.into()
+    })
 }
 
 fn keeps_temp(connection: &Connection, trace: Trace) -> bool {

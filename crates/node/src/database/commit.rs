@@ -1,7 +1,8 @@
 //! The one place where a transaction is published and handed to the log.
 //!
 //! The last checks of a request are made here, with no wait between them and the publishing: its
-//! caller is still allowed, its deadline has not passed, its fence holds, and there is memory for it. So a
+//! caller is still allowed, its deadline has not passed, its fence holds, the leases that it asked about are
+//! unchanged, and there is memory for it. So a
 //! client that looks after its deadline sees every commit that its request can ever make.
 
 use std::time::Duration;
@@ -10,7 +11,7 @@ use roost_breaks::broken;
 use roost_engine::{Caller, Closed, ExecuteError};
 use roost_format::{Changes, Commit, Entry, GrantId, IdempotencyRecord, TxId};
 use roost_memory::{Charge, Holder, Use};
-use roost_protocol::leases::{LeaseTable, Leasing};
+use roost_protocol::leases::{LeaseTable, Leasing, Told};
 
 use super::Term;
 use super::cargo::Cargo;
@@ -28,6 +29,7 @@ pub(super) struct Room {
     /// As much as has been granted already.
     pub memory: Charge,
     pub deadline: Instant,
+    pub leases_told: Option<Box<Told>>,
 }
 
 /// A reply is kept for repeats, and is in the commit both before and after that is compressed.
@@ -55,7 +57,13 @@ impl OpenDatabase {
         deadline: Instant,
     ) -> Result<TxId, Failure> {
         let _not_asking = self.asking_quota.lock().await;
-        let room = Room { caller, page_bytes: 0, memory: holder.charge(Use::Writes, 0), deadline };
+        let room = Room {
+            caller,
+            page_bytes: 0,
+            memory: holder.charge(Use::Writes, 0),
+            deadline,
+            leases_told: None,
+        };
         self.commit(term, cargo, None, room, |_, log| self.engine.publish_nothing(log))
     }
 
@@ -81,7 +89,7 @@ impl OpenDatabase {
         term: &Term,
         Cargo { record: idempotency_record, mut entries, before, after }: Cargo,
         leasing: Option<(&Leasing, GrantId)>,
-        Room { caller, page_bytes, mut memory, deadline }: Room,
+        Room { caller, page_bytes, mut memory, deadline, leases_told }: Room,
         publish: impl FnOnce(
             Option<LeaseTable>,
             Box<dyn FnOnce(TxId, Changes) + '_>,
@@ -101,6 +109,12 @@ impl OpenDatabase {
                 .map_err(|refusal| Failure::of_lease(leasing, refusal))?,
             None => None,
         };
+        let own = leasing.map(|(leasing, _)| leasing.name());
+        if leases_told
+            .is_some_and(|told| !told.still_holds(append.leases(), own, now.since_origin()))
+        {
+            return Err(Failure::retry("A lease that the request asked about has changed"));
+        }
         let leases = lease.clone().map(|lease| append.leases().with(lease, now.since_origin()));
         entries.extend(lease.map(Entry::Lease));
         if leasing.is_some() || entries.iter().any(|entry| matches!(entry, Entry::Timers(_))) {

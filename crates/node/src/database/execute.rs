@@ -141,8 +141,9 @@ impl OpenDatabase {
             let txid = cargo.own_txid(self.engine.txid());
             Box::pin(self.quota.raise(change, txid, &account.tenant, deadline)).await?;
         }
-        let room =
-            Room { caller: request.caller(), page_bytes: write.page_bytes(), memory, deadline };
+        let page_bytes = write.page_bytes();
+        let leases_told = executed.leases_told.filter(|_| page_bytes > 0);
+        let room = Room { caller: request.caller(), page_bytes, memory, deadline, leases_told };
         // The deadline is when its sender may be told to look.
         let passable =
             write.let_reads_pass(deadline.min(term.tasks.now() + PASSED_OVER_FOR).since_origin());

@@ -94,7 +94,7 @@ pub(super) fn log_lapses(
             term,
             Cargo::new(&database.timeline, record, None),
             Some((&Leasing::Lapse(fence.clone()), fence.grant)),
-            Room { caller, page_bytes: 0, memory, deadline },
+            Room { caller, page_bytes: 0, memory, deadline, leases_told: None },
             |_, log| database.engine.publish_nothing(log),
         )?;
     }

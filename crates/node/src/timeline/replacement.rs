@@ -37,6 +37,8 @@ pub(crate) struct NewContents<'a> {
     pub idempotency_record: IdempotencyRecord,
     /// Not of a name that stands for no database. That is refused, and so must erase nothing.
     is_deletion: bool,
+    /// It is such a refused deletion.
+    is_refused: bool,
     is_fork: bool,
     /// An import has passed an integrity check. A fork or a restore may bring a state from before one.
     has_checked_indexes: bool,
@@ -189,6 +191,7 @@ impl<'a> NewContents<'a> {
             contents,
             idempotency_record,
             is_deletion,
+            is_refused: replacement.kind.is_deletion() && !existed,
             is_fork,
             has_checked_indexes,
             existed,
@@ -207,6 +210,8 @@ impl<'a> NewContents<'a> {
             last.idempotency_records.retain(|_| !broken!(KeysDroppedAtADeletion));
         }
         let lost_keys = last.additions().and_then(|additions| additions.folded.lost_keys);
+        // A name can have leases before it has a database.
+        let kept = last.additions().filter(|_| self.is_refused).map(|it| it.folded.clone());
         writer.backend.renew_life(&mut last, &contents.layers, self.is_deletion);
         writer.backend.failing_timers.note(&last.name, &Default::default());
         if self.has_checked_indexes {
@@ -216,6 +221,9 @@ impl<'a> NewContents<'a> {
             Some(additions) => {
                 additions.folded.lost_keys = lost_keys;
                 additions.folded.expect_timers(self.may_have_timers);
+                if let Some(kept) = kept {
+                    additions.folded = kept;
+                }
                 own.clone()
             }
             None => IdempotencyRecord { annex: None, ..own.clone() },

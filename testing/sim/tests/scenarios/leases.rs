@@ -262,6 +262,50 @@ fn a_transaction_reads_a_lease_and_rows_of_one_state() {
 }
 
 #[test]
+fn a_write_does_not_commit_behind_a_change_of_a_lease_that_it_asked_about() {
+    const ONE: &str = "SELECT roost_lease('run')";
+    const MANY: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 999) \
+        SELECT count(roost_lease(iif(i < 999, 'n' || i, 'run'))) FROM n";
+    let cases = [
+        ("BEGIN", ONE, "grant", "0"),
+        ("BEGIN IMMEDIATE", ONE, "grant", "0"),
+        ("BEGIN IMMEDIATE", ONE, "release", "0"),
+        ("BEGIN IMMEDIATE", MANY, "grant", "0"),
+        ("BEGIN IMMEDIATE", ONE, "renewal", "1"),
+        ("BEGIN IMMEDIATE", ONE, "another's grant", "1"),
+        ("BEGIN IMMEDIATE", "SELECT 1", "grant", "1"),
+    ];
+    for (begin, query, change, rows) in cases {
+        play(1, in_format_5(config()), move |stage| async move {
+            stage.must(&[CREATE]).await;
+            let then = match change {
+                "release" => Leasing::Release(stage.take(TTL).await.unwrap()),
+                "renewal" => Leasing::Renew(stage.take(TTL).await.unwrap(), 2 * TTL),
+                "grant" => take("run", TTL),
+                _ => take("other", TTL),
+            };
+            let begun = stage.must(&[begin, query]).await;
+            stage.fence_of(only(then)).await.unwrap();
+            let ended = stage.send(&batch(None, &begun["baton"], &[INSERT, "COMMIT"])).await;
+            let outcome = if rows == "1" { "ok" } else { "TRANSACTION_LOST" };
+            assert_eq!(told(&ended), outcome, "{begin}; {query}; {change}");
+            assert_eq!(value(&stage.must(&["SELECT count(*) FROM t"]).await, 0), rows);
+        });
+    }
+}
+
+#[test]
+fn a_transaction_that_takes_a_lease_may_ask_about_it() {
+    play(1, in_format_5(config()), async |stage| {
+        stage.must(&[CREATE]).await;
+        let first = batch(None, NEW, &["BEGIN", "SELECT roost_lease('run')"]);
+        let begun = stage.send(&bearing(take("run", TTL), first)).await.unwrap();
+        let ended = stage.send(&batch(None, &begun["baton"], &[INSERT, "COMMIT"])).await;
+        assert_eq!(told(&ended), "ok");
+    });
+}
+
+#[test]
 fn a_replacement_ends_every_fence_and_a_fork_inherits_none() {
     for kind in ["restore", "import", "delete"] {
         play(1, in_format_5(config()), move |stage| async move {
