@@ -26,6 +26,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [damage_hides_earlier_states](damage_hides_earlier_states.md) | broken promise | While the latest state was damaged, nodes gave no earlier one (fixed for an export and a fork; open for a restore and for the history's extent) (fixed in part) |
 | [damaged_catalogue_vouches](damaged_catalogue_vouches.md) | lost data | A record that cannot be checked against a damaged catalogue is believed (fixed in part) |
 | [damaged_term_keeps_packs](damaged_term_keeps_packs.md) | deleted data that stays | Deleted rows stayed in the log of a dead term that could not be swept (fixed; open for a pack or a lost segment whose index is damaged, or whose damaged commits a database still needs) (fixed in part) |
+| [dead_nodes_timers_wait_for_sweep](dead_nodes_timers_wait_for_sweep.md) | broken promise | A dead node's last timers and changes can be minutes late |
 | [deleted_data_lingers](deleted_data_lingers.md) | leak | A deleted database's pages stayed on nodes' disks (fixed for nodes' disks) (fixed in part) |
 | [deleted_fork_keeps_loan](deleted_fork_keeps_loan.md) | leak (D37, D114) | A deleted database's layers stayed for a whole retention after its last fork had gone (fixed in part) |
 | [deleted_repeat_waits_20_s](deleted_repeat_waits_20_s.md) | needless wait | The repeat of a write to a deleted database waits 20 s for a frozen owner |
@@ -495,6 +496,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
 | [old_loan_defeats_backup_order](old_loan_defeats_backup_order.md) | lost data | A killed backup lacks contents that were renamed onto a name with an old loan |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
+| [old_snapshot_invents_a_lapse](old_snapshot_invents_a_lapse.md) | wrong answer | An old snapshot called a released lease lapsed |
 | [old_thread_skips_approved_tools](old_thread_skips_approved_tools.md) | wrong answer | On an older thread, an approved tool gets its sibling's result |
 | [older_answer_replaces_newer](older_answer_replaces_newer.md) | wrong answer | `invoke(None)` replaced an earlier saver's newer answer with an older one |
 | [older_build_overwrites](older_build_overwrites.md) | lost data | A node of an older build misread newer records, and wrote over them |
@@ -550,6 +552,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
 | [refused_command_saves_update](refused_command_saves_update.md) | wrong answer | On an older thread, a refused `Command` keeps its update |
 | [refused_deletes_stay](refused_deletes_stay.md) | deleted data that stays | Deleted layers stayed for good if deletes were refused until their node ended |
+| [refused_deletion_ends_lease](refused_deletion_ends_lease.md) | wrong answer | A deletion that got 404 ended fences and freed leases |
 | [refused_deletion_erases_replies](refused_deletion_erases_replies.md) | wrong answer | A deletion that got 404 erased replies and an unused `OFF` |
 | [refused_fork_applies](refused_fork_applies.md) | wrong answer | A fork that had got 409 or 404 took effect later |
 | [refused_import_called_unknown](refused_import_called_unknown.md) | wrong answer | An import that was refused at once "may have applied" |
@@ -768,6 +771,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waiting_writers_called_slow](waiting_writers_called_slow.md) | false refusal (D12), brought by the fix of [slow_requests_livelock](slow_requests_livelock.md) | Small writes that had waited for their turn got 429 as slow requests |
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [witnessed_overload_ends_late](witnessed_overload_ends_late.md) | a missed bound of a scenario | A backlog of default reads can take over a tenth longer than its work |
+| [write_commits_behind_a_grant_it_missed](write_commits_behind_a_grant_it_missed.md) | wrong answer (P2) | A write that asked about a lease committed behind its grant |
 | [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
