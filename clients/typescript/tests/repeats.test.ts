@@ -43,6 +43,27 @@ test("a plain answer that is sent again after a later step's error approves noth
   });
 });
 
+test.for(["edit", "edit edit", "edit run"])("nor does it after this: %s", async (between) => {
+  let isDown = true;
+  const next = () => {
+    if (isDown) throw new Error("down");
+    return { log: [interrupt<string, string>("And this?")] };
+  };
+  const [graph, thread] = [askThen(next).compile({ checkpointer }), newThread()];
+  const answer = () => graph.invoke(new Command({ resume: "yes", update }), thread);
+  await graph.invoke({}, thread);
+  await expect(answer()).rejects.toThrow("down");
+  for (const action of between.split(" ")) {
+    if (action === "edit") await graph.updateState(thread, { log: [] }, "think");
+    else await expect(graph.invoke(null, thread)).rejects.toThrow("down");
+  }
+  isDown = false;
+  expect(await answer()).toMatchObject({
+    log: ["note", "yes"],
+    __interrupt__: [{ value: "And this?" }],
+  });
+});
+
 test("but at a breakpoint the same plain answer is a new one", async () => {
   const next = () => ({ log: [interrupt<string, string>("And this?")] });
   const [graph, thread] = [

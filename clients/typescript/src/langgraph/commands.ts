@@ -140,11 +140,16 @@ export class Commands {
     return false;
   }
 
-  /** The last row with an answer, of the steps that have led here since an input or an edit. */
+  /** The last row with an answer, of the steps that have led here since an input. */
   async #ledHere(): Promise<Row | undefined> {
     if (this.#loop.addressedCheckpointSuperseded || this.rows.some((it) => it.over)) return;
-    for await (const step of ancestors(this.#loop, (it) => it?.source === "loop")) {
-      const rows = [...rowsOf(step.pendingWrites ?? []).values()];
+    let isBegunAgain = isEdit(this.#loop.checkpointMetadata);
+    for await (const step of ancestors(this.#loop, (it) => it?.source === "loop" || isEdit(it))) {
+      const writes = step.pendingWrites ?? [];
+      const rows = [...rowsOf(writes).values()];
+      // An edit of a step that has asked, paused or had an answer makes the next answer a new one.
+      if (isBegunAgain && (rows.length > 0 || openQuestions(writes, []).length > 0)) return;
+      isBegunAgain &&= isEdit(step.metadata);
       const last = rows.findLast((it) => answersOf(it).length > 0);
       if (last) return last;
     }

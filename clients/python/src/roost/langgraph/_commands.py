@@ -43,6 +43,8 @@ class Commands:
         """The questions of this run's new answers, until they have taken them."""
         self.is_copy = False
         """This run's `Command` is by id, and says nothing new."""
+        self.is_stray = False
+        """Its answers are by id, and name no question of this step."""
         self.brought: Row | None = None
         """The row of this run's answer, until that has found its question."""
         self.has_new_update = False
@@ -65,6 +67,13 @@ class Commands:
             raise Conflict("THREAD_CHANGED", message)
         writes = [it[1:] for it in map_command(command) if it[1] != RESUME]
         revision = self._apply(row, command.resume, writes, past) if writes else None
+        shown = self.loop._pending_interrupts() | self.answers().keys()
+        is_latest = self.loop._loaded_latest and not self._is_replay()
+        is_new = is_by_id(command.resume) and bool(row.answers)
+        self.is_stray = is_new and is_latest and shown.isdisjoint(row.answers)
+        if self.is_stray and not (shown or past.asked or revision):
+            # The thread has left its question, or a prune has dropped its first copy's row.
+            row.answers, is_repeat = {}, True
         if revision or row.answers or row.reach:
             if first := self.rows.get(earlier.NUMBER):
                 self.note_changed(first)
@@ -92,9 +101,7 @@ class Commands:
             return Row(sorted(answer), self._placed(new))
         if questions:
             return Row(questions, self._placed(dict.fromkeys(questions, answer)), [answer])
-        # A run from a subgraph's checkpoint is a replay of it, with new questions.
-        is_replay = any(self.loop.config["configurable"].get(CONFIG_KEY_CHECKPOINT_MAP) or ())
-        if is_replay and not self.loop.is_nested:
+        if self._is_replay():
             return Row(plain=[answer], reach="next")
         # If its run has gone on to this step and not paused here, it is sent again after a fault.
         before = None if self.rows or (past.last and past.last.over) else past.last
@@ -107,6 +114,11 @@ class Commands:
         meant = sorted(past.asked - answered or past.asked)
         # Nothing says which of several it is for, so it is for none.
         return Row(plain=[answer], reach="next", meant=[""] if meant[1:] else meant)
+
+    def _is_replay(self) -> bool:
+        """A run from a subgraph's checkpoint is a replay of it, with new questions."""
+        named = self.loop.config["configurable"].get(CONFIG_KEY_CHECKPOINT_MAP) or ()
+        return any(named) and not self.loop.is_nested
 
     def _last_answer(self) -> Row | None:
         return next((it for it in reversed(self.rows.values()) if it.answers or it.reach), None)

@@ -552,10 +552,14 @@ class _Loop(PregelLoop):
 
     def _stays_paused(self) -> bool:
         """A copy of an answer goes on after a fault, and so does a recovery. Neither gives leave to
-        pass a breakpoint, which the run may have died just short of."""
+        pass a breakpoint, which the run may have died just short of. Nor does an answer to
+        a question that the thread has left."""
         if not (commands := self._commands):
             return False
         is_copy, commands.is_copy = commands.is_copy, False
+        is_stray, commands.is_stray = commands.is_stray, False
+        if is_stray and _names_any(self.interrupt_before, (it.name for it in self.tasks.values())):
+            return True
         if not is_copy and not (self._run.is_recovery and self._is_resumed_step()):
             return False
         if is_copy and commands.is_paused():

@@ -1,5 +1,6 @@
 """The reads of one LangGraph thread, as plans."""
 
+import itertools
 import json
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -150,9 +151,11 @@ class Reader:
         args: list[Value] = [stored.ns, stored.id, COMMAND, NULL_TASK_ID, earlier.MARK, is_edit]
         results = yield from or_empty(read(self._database, [(sql.PAST, args)]), [])
         past, sources = Past(), set[str]()
-        for kind, metadata, task, channel, *packed in (row for rows in results for row in rows):
-            if len(sources) < 2 or sources == _EDITS:
+        for kind, metadata, path, task, channel, *packed in itertools.chain(*results):
+            if sources <= _EDITS or not (past.edited or past.finished or "input" in sources):
                 sources.add(self._unpack(kind, metadata).get("source"))
+            if path == sql.FINISHED:
+                sources.add("loop")
             if channel == INTERRUPT:
                 if sources <= _EDITS:
                     past.asked |= asked_in([(task, channel, self._unpack(*packed))])
@@ -160,7 +163,8 @@ class Reader:
                 past.marks.append(str(self._unpack(*packed)))
             elif task:
                 row = CommandRow(**self._unpack(*packed))
-                past.last = past.last or (row if sources == {"loop"} else None)
+                if not (past.edited or past.finished or past.asked or sources <= _EDITS):
+                    past.last = None if "input" in sources else row
                 (past.edited if sources <= _EDITS else past.finished).append(row)
         return past
 

@@ -191,9 +191,29 @@ DELTA_ORIGIN = """WITH RECURSIVE line(id) AS (
 NOTE_LAST_STEP = """UPDATE checkpoints SET versions = json_set(versions, '$.__last_step__',
   ifnull(?2, (SELECT max(versions ->> '$.__last_step__') FROM checkpoints WHERE ns = ?1)))
   WHERE ns = ?1"""
+# A prune keeps the writes by which a late answer is judged. They go under the id of the oldest
+# checkpoint's parent and a tilde, which no read asks for. This path says that a step has followed.
+FINISHED = "finished"
+_KEPT_AT = "(SELECT parent || '~' FROM checkpoints WHERE ns = ?1 AND id = ?2)"
+_IS_COMMAND = "task GLOB 'command:*'"
+_WAS_COMMANDED = f"""EXISTS (SELECT 1 FROM writes
+  WHERE ns = ?1 AND checkpoint IN (c.parent, c.parent || '~') AND {_IS_COMMAND})"""
+# The latest checkpoint and its ancestors, back to the first whose parent was given a `Command`.
+SINCE_LAST_COMMAND = f"""WITH RECURSIVE line(id) AS (
+  SELECT max(id) FROM checkpoints WHERE ns = ?1
+  UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
+  WHERE NOT {_WAS_COMMANDED})
+  SELECT parent, {_WAS_COMMANDED}, metadata_type, metadata
+  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id ORDER BY c.id DESC"""
+_KEEP = f"""UPDATE OR REPLACE writes
+  SET checkpoint = {_KEPT_AT}, path = iif(?4, '{FINISHED}', path)
+  WHERE ns = ?1 AND checkpoint IN (?3, ?3 || '~') AND {_KEPT_AT} NOTNULL"""
+# These take a namespace, the oldest checkpoint, that of the writes, and whether they are finished.
+KEEP_COMMANDS = f"{_KEEP} AND {_IS_COMMAND}"
+KEEP_QUESTIONS = f"{_KEEP} AND channel = '__interrupt__'"
 DROP_BEFORE = [
+    f"DELETE FROM writes WHERE ns = ?1 AND checkpoint < ?2 AND checkpoint IS NOT {_KEPT_AT}",
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
-    "DELETE FROM writes WHERE ns = ? AND checkpoint < ?",
 ]
 # The older ones that stay may have lost ancestors of their own, so they are no longer history.
 UNLIST_BEFORE = """UPDATE checkpoints SET versions = json_set(versions, '$.__pruned__', '')
@@ -219,8 +239,8 @@ SWEEP = [
 # With ?6 its questions come too.
 PAST = """WITH RECURSIVE line(id) AS (
   SELECT ?2 UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id)
-  SELECT metadata_type, metadata, task, channel, w.type, w.data
+  SELECT metadata_type, metadata, path, task, channel, w.type, w.data
   FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id LEFT JOIN writes w
-  ON w.ns = ?1 AND checkpoint = parent AND (task GLOB ?3 || '*' OR task = ?4 AND channel = ?5
-    OR channel = '__interrupt__' AND ?6)
+  ON w.ns = ?1 AND checkpoint IN (parent, parent || '~')
+  AND (task GLOB ?3 || '*' OR task = ?4 AND channel = ?5 OR channel = '__interrupt__' AND ?6)
   AND NOT w.type GLOB 'pieces:*' ORDER BY c.id DESC, length(task) DESC, task DESC"""

@@ -18,7 +18,7 @@ from langgraph.checkpoint.base import (
 )
 from langgraph.checkpoint.serde.types import RESUME
 
-from .._databases import fits, inserts, or_empty, read, write
+from .._databases import Query, fits, inserts, or_empty, read, write
 from .._errors import Conflict, Error, Rejected, SqlError, lacks_table
 from .._hrana import Result, Row, Statement, Value
 from .._leases import Lease
@@ -264,7 +264,8 @@ class Thread(Reader):
     def keep_latest(self) -> Plan[None]:
         """Drops only what is older than what it saw, so a run may go on meanwhile."""
         drops: list[Statement] = []
-        rows = yield from self._rows(sql.LATEST)
+        queries: list[Query] = [(sql.LATEST, ()), (sql.SINCE_LAST_COMMAND, [""])]
+        rows, line = (yield from or_empty(read(self._database, queries), [])) or ([], [])
         # After a replay inside a subgraph, the root's latest names where that goes on from.
         named = next((self._unpack(*row[2:]).get("parents") for row in rows if not row[0]), None)
         behind = yield from self._behind_orphans(rows)
@@ -288,6 +289,8 @@ class Thread(Reader):
                     oldest = min([oldest, *(row[0] for row in origin)])
             if self._unpack(*packed).get("source") != "loop":
                 drops += yield from self._note_of_last_step(ns)
+            if not ns:
+                drops += self._keep_for_late_answers(line, oldest)
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
             drops += [(sql.UNLIST_BEFORE, [ns, first]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
@@ -297,6 +300,18 @@ class Thread(Reader):
             if sql.THREAD_CHANGED in error.message:
                 raise conflict() from None
             raise
+
+    def _keep_for_late_answers(self, line: list[Row], oldest: str) -> Iterator[Statement]:
+        """The turn's last `Command` may come again, and so may the answer to an edited question."""
+        is_finished = False
+        for parent, was_commanded, *metadata in line:
+            if (source := self._unpack(*metadata).get("source")) == "input" or not parent:
+                return
+            is_finished |= source == "loop"
+            if parent < oldest and not is_finished:
+                yield sql.KEEP_QUESTIONS, ["", oldest, parent, False]
+            if parent < oldest and was_commanded:
+                yield sql.KEEP_COMMANDS, ["", oldest, parent, is_finished]
 
     def _note_of_last_step(self, ns: str) -> Plan[list[Statement]]:
         """Keeps the id that `_resuming.py` needs after an edit, since its checkpoint may go."""
