@@ -125,3 +125,34 @@ def test_a_prune_keeps_no_answer_of_an_earlier_turn(client: roost.Client, name: 
     saver.prune([name])
     rows = client.database(saver.database_name(name)).execute("SELECT task FROM writes").rows
     assert [it for (it,) in rows if it.startswith("command:")] == []
+
+
+@pytest.mark.parametrize("stop", ["interrupt_before", "interrupt_after"])
+@pytest.mark.parametrize("neighbour", ["fails", "asks"])
+def test_a_copy_passes_no_subgraphs_breakpoint_but_goes_on_beyond_it(
+    client: roost.Client, name: str, stop: str, neighbour: str
+) -> None:
+    def pay(_: Any) -> None:
+        tries.append(None)
+        if len(tries) == 1:
+            raise ConnectionError
+
+    def other(_: Any) -> None:
+        if neighbour == "fails":
+            raise ConnectionError
+        interrupt("which hotel?")
+
+    def send(given: Any) -> int:
+        with contextlib.suppress(ConnectionError):
+            graph.invoke(given, config)
+        return len(tries)
+
+    tries, config = list[None](), thread(name)
+    stops: Any = {stop: ["node1" if stop == "interrupt_before" else "node0"]}
+    builder = chain(
+        lambda _: interrupt("quote?") and None, chain(lambda _: None, pay).compile(**stops)
+    )
+    graph = builder.add_node(other).add_edge("node0", "other").compile(RoostSaver(client))
+    [asked] = graph.invoke({"log": []}, config)["__interrupt__"]
+    answer: Any = Command(resume={asked.id: "yes"})
+    assert [send(it) for it in (answer, answer, answer, None, answer)] == [0, 0, 0, 1, 2]

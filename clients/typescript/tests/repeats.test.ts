@@ -152,3 +152,38 @@ test("an edit at a node's second question begins that node again", async () => {
     __interrupt__: [{ value: 1 }],
   });
 });
+
+test.for([
+  ["interruptBefore", "pay", "fails"],
+  ["interruptBefore", "pay", "asks"],
+  ["interruptAfter", "draft", "fails"],
+  ["interruptAfter", "draft", "asks"],
+] as const)(
+  "a copy passes no subgraph's %s, but goes on beyond it: %s, %s",
+  async ([stop, node, neighbour]) => {
+    const [pay, thread] = [
+      vi.fn(async () => ({})).mockRejectedValueOnce(new Error("down")),
+      newThread(),
+    ];
+    const inner = new StateGraph(State)
+      .addNode("draft", () => ({}))
+      .addNode("pay", pay)
+      .addEdge(START, "draft")
+      .addEdge("draft", "pay")
+      .compile({ [stop]: [node] });
+    const other = async () =>
+      neighbour === "asks" ? interrupt("Which hotel?") && {} : Promise.reject(new Error("down"));
+    const graph = asker()
+      .addNode("inner", inner)
+      .addNode("other", other)
+      .addEdge("ask", "inner")
+      .addEdge("ask", "other")
+      .compile({ checkpointer });
+    const [answer, tries] = [await asked(graph, thread), [] as number[]];
+    for (const input of [answer(), answer(), answer(), null, answer()]) {
+      await graph.invoke(input, thread).catch(() => {});
+      tries.push(pay.mock.calls.length);
+    }
+    expect(tries).toEqual([0, 0, 0, 1, 2]);
+  },
+);

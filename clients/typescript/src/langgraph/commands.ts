@@ -87,6 +87,11 @@ export class Commands {
     }
     const staysPaused = resume != null && this.#staysPaused(row, earlier);
     const writes = given.length > 0 ? await this.#judgeUpdate(row, given, earlier) : [];
+    if (resume != null && isById(resume) && !loop.isNested) {
+      const isAnswer = this.#open.some((id) => id in row.answers);
+      const isUpdate = isCopy && given.length > 0 && writes === given;
+      this.#graph.run.hasNoLeave ||= !isAnswer && !isUpdate;
+    }
     for (const [id, answer] of Object.entries(row.answers)) this.brought.set(id, answer);
     for (const id of this.brought.keys()) this.unused.add(id);
     this.wereOpen = this.#open.filter((id) => this.brought.has(id));
@@ -105,7 +110,7 @@ export class Commands {
     if (staysPaused) pause(loop);
   }
 
-  /** For a recovery. The run may have died just short of pausing there. */
+  /** For a run that has no leave to pass one. The last one may have died just short of pausing there. */
   stopAtBreakpoint(): void {
     const [loop, due] = [this.#loop, dueNodes(this.#loop)];
     if (due.length === 0 || this.rows.some((it) => answersOf(it).length > 0)) return;

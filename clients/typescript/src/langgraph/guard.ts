@@ -37,6 +37,7 @@ import {
   LOOP_FIELDS,
   type Loop,
   NULL_TASK_ID,
+  RESUME,
   type Runner,
   type Task,
 } from "./private-types.js";
@@ -141,12 +142,21 @@ class Guard {
       await this.#questions.saved;
       this.#calledBy?.stopIfGivenUp();
       const resumedFrom = loop._hasPersistedParent && loop.checkpoint.id;
+      // With no input or a `Command`, the node that calls it gives its own leave.
+      const hasInput = loop.input != null && !isCommand(loop.input);
       if (isCommand(loop.input)) await this.#commands.take(loop.input, () => takeInput(keys));
       else await takeInput(keys);
-      if (this.#run.isRecovery && loop.checkpoint.id === resumedFrom)
-        this.#commands.stopAtBreakpoint();
+      const isHeld = this.#run.isRecovery || (hasInput && this.#waitsForCallersLeave());
+      if (isHeld && loop.checkpoint.id === resumedFrom) this.#commands.stopAtBreakpoint();
       await this.#reading(this.#questions.begin());
     };
+  }
+
+  /** A step in which a task has saved anything is already past its breakpoint. */
+  #waitsForCallersLeave(): boolean {
+    const { isNested, _loadedLatest, checkpointPendingWrites: writes } = this.#loop;
+    const hasBegun = writes.some(([task, it]) => task !== NULL_TASK_ID && it !== RESUME);
+    return this.#run.hasNoLeave && isNested && _loadedLatest && !hasBegun;
   }
 
   /** Gives the step's clock. */

@@ -40,6 +40,11 @@ export class Run {
   hasCommand = false;
   /** It takes over from a worker that has died, with no leave to pass a breakpoint. */
   isRecovery = false;
+  /**
+   * Its input, or its caller's, is a recovery, a copy or a late answer. None of those may take a
+   * subgraph past its breakpoint.
+   */
+  hasNoLeave = false;
   /** It is thrown once the run has stopped by itself. */
   complaint: Rejected | undefined;
   /** The saves under way, each with its namespace. None of these promises rejects. */

@@ -72,6 +72,7 @@ function watch(graphs: Graph, tools: Tools): void {
     graph.run.isRecovery ||= !parent && input == null && !!options?.configurable?.[RECOVERY];
     const attempt = attemptOf(options) ?? attemptOf(ambient);
     if (!graph.isRoot || attempt?.isAtWork) graph.calledBy = attempt;
+    graph.run.hasNoLeave ||= graph.run.isRecovery || !!(graph.calledBy && parent?.run.hasNoLeave);
     if (!graph.isRoot) {
       attempt?.subgraphs.push(
         new Promise((resolve) => {

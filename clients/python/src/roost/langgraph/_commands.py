@@ -45,6 +45,8 @@ class Commands:
         """This run's `Command` is by id, and says nothing new."""
         self.is_stray = False
         """Its answers are by id, and name no question of this step."""
+        self.gives_no_leave = False
+        """It is one of those, though it may have set whole values again."""
         self.brought: Row | None = None
         """The row of this run's answer, until that has found its question."""
         self.has_new_update = False
@@ -83,6 +85,9 @@ class Commands:
             copies = {key for it in past.edited for key in it.answers}
             self.unused = self.new_answers.intersection(row.questions) - copies
         self.is_copy = is_repeat and not row.plain and not revision
+        self.gives_no_leave = self.is_stray or (
+            is_repeat and not (row.plain or self.has_new_update)
+        )
         if row.plain or row.answers:
             self.brought = self._last_answer()
         return revision

@@ -129,6 +129,7 @@ class _Loop(PregelLoop):
         if self._is_root and self._caller:
             # Its questions reach its caller's thread, so it is guarded whatever saver it has.
             self._run.uses_roost, self._run.question_key = True, self._caller.run.question_key
+            self._run.has_no_leave = self._caller.run.has_no_leave
         # The records of the calls that lead here go with the first save.
         riders = () if self._is_root else self.config["configurable"].get(RIDERS_KEY, ())
         self._riders: tuple[Rider, ...] = riders
@@ -140,6 +141,9 @@ class _Loop(PregelLoop):
         self._run.has_command |= self._is_root and self._start.command is not None
         if self._is_root and not self.is_nested and self.input is None:
             self._run.is_recovery = RECOVERY_KEY in self.config["configurable"]
+            self._run.has_no_leave |= self._run.is_recovery
+        # With no input or a `Command`, the node that calls it gives its own leave.
+        self._has_input = not (self.input is None or self._start.command)
         self._first_config = patch_configurable(self.checkpoint_config, {START_KEY: self._start})
         self.checkpoint_config = self._first_config
         # A graph with a wholly new config outlives the attempt, which may yet be waiting for it.
@@ -446,6 +450,7 @@ class _Loop(PregelLoop):
     def _take(self, commands: Commands, given: Command[Any], updated: set[str] | None) -> None:
         """LangGraph is left only the answer, to check it, and `put_writes` drops that."""
         self._revision = revision = commands.take(given)
+        self._run.has_no_leave |= self._is_outermost() and commands.gives_no_leave
         self.input = None if given.resume is None else Command(resume=given.resume)
         if revision and updated is not None:
             updated |= revision.updated
@@ -560,13 +565,20 @@ class _Loop(PregelLoop):
         is_stray, commands.is_stray = commands.is_stray, False
         if is_stray and _names_any(self.interrupt_before, (it.name for it in self.tasks.values())):
             return True
-        if not is_copy and not (self._run.is_recovery and self._is_resumed_step()):
+        is_held = self._run.is_recovery or self._waits_for_callers_leave()
+        if not is_copy and not (is_held and self._is_resumed_step()):
             return False
         if is_copy and commands.is_paused():
             return True
         is_guarded = _names_any(self.interrupt_before, (it.name for it in self.tasks.values()))
         is_guarded |= not is_copy and _names_any(self.interrupt_after, last_nodes(self))
         return is_guarded and not commands.answers()
+
+    def _waits_for_callers_leave(self) -> bool:
+        """A step in which a task has saved anything is already past its breakpoint."""
+        if not (self._run.has_no_leave and self.is_nested and self._has_input):
+            return False
+        return self._loaded_latest and not any(self._stored.get(it) for it in self.tasks)
 
     def _is_resumed_step(self) -> bool:
         return self._has_persisted_parent and self.checkpoint["id"] == self.checkpoint_id_saved

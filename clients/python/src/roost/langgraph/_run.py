@@ -60,6 +60,9 @@ class Run:
         """Its input may be a copy, and is no consent to run a dead worker's nodes again."""
         self.is_recovery = False
         """It takes over from a worker that has died, with no leave to pass a breakpoint."""
+        self.has_no_leave = False
+        """Its input, or its caller's, is a recovery, a copy or a late answer. None of those may
+        take a subgraph past its breakpoint."""
         self.question_key: Callable[[Any], object] = lambda value: value
         self.complaint: Exception | None = None
         """It is raised once the run has stopped by itself."""
