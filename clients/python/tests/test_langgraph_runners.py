@@ -20,7 +20,7 @@ from graphs import turns, two_questions
 from langgraph.config import get_stream_writer
 from langgraph.graph import START
 from langgraph.types import Command
-from proxy import LOST_REPLY, LOST_REQUEST, Proxy
+from proxy import EXPIRED, LOST_REPLY, LOST_REQUEST, Proxy
 from runners import SHAPES, agent
 from test_langgraph_attempts import tool_of
 from test_langgraph_durability import chain, run
@@ -323,3 +323,20 @@ async def test_a_run_that_has_timed_out_keeps_its_thread_while_a_node_goes_on(
     while (status := await saver.astatus(name)) == "running":
         await asyncio.sleep(0.02)
     assert status == "failed"
+
+
+def test_a_run_whose_result_was_not_answered_leaves_its_lease_to_lapse(
+    proxied: roost.Client, proxy: Proxy, name: str
+) -> None:
+    def send() -> None:
+        sent.append(None)
+        proxy.faults = [LOST_REQUEST, EXPIRED]
+
+    saver, sent = RoostSaver(proxied, lease_s=600), list[None]()
+    graph = agent(saver, send)
+    graph.invoke({"log": []}, thread(name))
+    with pytest.raises(roost.OutcomeUnknown):
+        graph.invoke(YES, thread(name))
+    with pytest.raises(roost.Conflict, match="LEASE_HELD"):
+        graph.invoke(YES, thread(name))
+    assert (saver.status(name), sent) == ("running", [None])

@@ -86,6 +86,12 @@ export class Lease {
     await this.#database.releaseLease(this.#name, this.#fence, { deadlineMs }).catch(() => {});
   }
 
+  /** Lets it lapse, as if its holder had died. */
+  async abandon(): Promise<void> {
+    await this.#taking?.catch(() => {});
+    this.#stop();
+  }
+
   #take<T>(request: (onFence: (fence: string) => void) => Promise<T>): Promise<T> {
     const sentMs = Date.now();
     const taking = request((fence) => {

@@ -12,7 +12,7 @@ import { RoostSaver } from "../src/langgraph/index.js";
 import { localFleet } from "../src/testing.js";
 import { Disturbed } from "./disturbed.js";
 import { all, asker, newThread, planner, State } from "./graphs.js";
-import { LOST_REPLY, startProxy } from "./proxy.js";
+import { LOST_REPLY, refusal, startProxy } from "./proxy.js";
 import { build, take } from "./shapes.js";
 import { checkpointer, client, lingerLong } from "./shared-saver.js";
 
@@ -304,3 +304,15 @@ test.for([1, 17 << 20])(
     expect(await checkpointer.status(id)).toBe("idle");
   },
 );
+
+test("a run whose result was not answered leaves its lease to lapse", async () => {
+  const [proxy, thread] = [await startProxy(), newThread()];
+  const saver = new RoostSaver(new Client(proxy.url), { leaseMs: 600_000 });
+  const send = vi.fn(() => proxy.faults.push({}, refusal(401, "TOKEN_EXPIRED")));
+  const graph = asker(send).compile({ checkpointer: saver });
+  await graph.invoke({}, thread);
+  await expect(graph.invoke(yes, thread)).rejects.toMatchObject({ name: "OutcomeUnknown" });
+  await expect(graph.invoke(yes, thread)).rejects.toMatchObject(held);
+  expect(await saver.status(thread.configurable.thread_id)).toBe("running");
+  expect(send).toHaveBeenCalledTimes(1);
+});

@@ -94,6 +94,10 @@ class Lease:
             raise
         self._certain = certain
 
+    def abandon(self) -> None:
+        """Lets it lapse, as if its holder had died."""
+        self.is_ending, self.is_held = True, False
+
     def release(self, deadline_s: float = MAX_DEADLINE_S) -> "Future[None]":
         """Never fails, since a lease that is not released lapses."""
 

@@ -8,7 +8,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { setImmediate } from "node:timers/promises";
 import type { RunnableConfig } from "@langchain/core/runnables";
-import { Rejected } from "../errors.js";
+import { Conflict, Rejected, RoostError, SqlError } from "../errors.js";
 import type { Statement } from "../hrana.js";
 import type { Lease } from "../lease.js";
 import { randomId } from "../names.js";
@@ -20,7 +20,7 @@ import type { Channel } from "./private-types.js";
 import type { Row } from "./rows.js";
 import { Writer } from "./writer.js";
 
-// A run that has failed may have found the fleet down, and its caller has waited long enough.
+// The caller of a run that has failed should not wait long for its error.
 const RELEASE_AFTER_FAILURE_MS = 5000;
 
 /** Carries a failure up to the root. Like an interrupt, it is neither retried nor handled. */
@@ -82,8 +82,11 @@ export class Run {
 
   /** Waits for the saves, as a subgraph that was given up may still make some, and releases the lease. */
   end(): Promise<unknown> {
+    // After an outage a node may have had its effect unsaved, which only a lease that lapses can show.
     const release = (lease: Lease): Promise<void> =>
-      lease.release(this.failure && RELEASE_AFTER_FAILURE_MS);
+      isOutage(this.failure?.error)
+        ? lease.abandon()
+        : lease.release(this.failure && RELEASE_AFTER_FAILURE_MS);
     if (this.#writers.size === 0) return Promise.resolve();
     this.#ended ??= this.untilSaved().then(() => Promise.all(this.#leases.map(release)));
     return this.#ended;
@@ -123,6 +126,12 @@ export class Run {
     if (!this.failure) return;
     throw new RunFailed("RoostSaver has failed in this run", { cause: this.failure.error });
   }
+}
+
+/** After any other failure, each recovery would run the node and then be refused again. */
+function isOutage(error: unknown): boolean {
+  const isAnswer = [Conflict, Rejected, SqlError].some((kind) => error instanceof kind);
+  return error instanceof RoostError && !isAnswer;
 }
 
 /** One call of a graph or a subgraph, one update, or one call of the saver that is made by hand. */

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, Any
 from langchain_core.runnables import RunnableConfig
 from langgraph.errors import GraphBubbleUp
 
-from .._errors import Error
+from .._errors import Conflict, Error, Rejected, SqlError
 from .._leases import Lease
 from ._writer import Writers
 
@@ -99,8 +99,10 @@ class Run:
         if not self.lease:
             return
         is_first, self._wants_release = not self._wants_release, True
-        if self.may_release():
-            # If the fleet is out of reach, the caller has already waited for one whole deadline.
+        if self.may_release() and _is_outage(self.failure):
+            # A node may have had its effect unsaved, which only a lease that lapses can show.
+            self.lease.abandon()
+        elif self.may_release():
             done = self.lease.release(_HASTY_RELEASE_S) if self.failure else self.lease.release()
             self.saves[done] = ()
             done.add_done_callback(lambda it: self.saves.pop(it, None))
@@ -130,6 +132,11 @@ class Run:
             for each in attempt.and_outer() if attempt else ():
                 each.was_stopped |= each.run is self
             raise RunFailed("RoostSaver has failed in this run") from cause
+
+
+def _is_outage(failure: BaseException | None) -> bool:
+    """After any other failure, each recovery would run the node and then be refused again."""
+    return isinstance(failure, Error) and not isinstance(failure, Conflict | Rejected | SqlError)
 
 
 # By event loop and thread id.
