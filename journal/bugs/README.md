@@ -245,6 +245,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_address_says_ready](copied_address_says_ready.md) | other broken promise | A node with another's `--advertise` sealed that node, and said that it was ready |
 | [copied_checkpoints_conflict](copied_checkpoints_conflict.md) | broken promise (D92) | Checkpoints could not be copied in newest first |
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
+| [copy_passes_subgraphs_breakpoint](copy_passes_subgraphs_breakpoint.md) | wrong answer | The copy of an answer passed a subgraph's breakpoint |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
 | [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
 | [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
@@ -306,6 +307,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [failed_query_writes](failed_query_writes.md) | broken promise | A query of an R-tree with a wrong column ended another stream's transaction |
 | [failed_release](failed_release.md) | lost data | After a RELEASE had failed, the rest of its transaction was committed alone |
 | [failed_run_starts_queued_nodes](failed_run_starts_queued_nodes.md) | wrong answer | A Python run started queued nodes after its `Conflict` |
+| [failed_save_looks_idle](failed_save_looks_idle.md) | wrong answer | A thread was idle though its tool had run unsaved |
 | [failed_script_splits_transaction](failed_script_splits_transaction.md) | lost data | Half a transaction committed, with npm's `libsql` |
 | [failover_moves_commits_twice](failover_moves_commits_twice.md) | hang | On a narrow link, a database with large recent commits is back too late |
 | [false_corruption](false_corruption.md) | wrong answer | Integrity_check called a sound FTS5 table corrupt |
@@ -409,6 +411,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [js_command_rewrites_past](js_command_rewrites_past.md) | wrong answer | A `Command` to an earlier checkpoint changed a finished run's state |
 | [js_commonjs_has_no_gate](js_commonjs_has_no_gate.md) | wrong answer | In CommonJS, no run waited for its saves |
 | [js_default_is_never_saved](js_default_is_never_saved.md) | lost data | A node acted on a field's default, which was never stored |
+| [js_edit_forgets_answer](js_edit_forgets_answer.md) | wrong answer | After an edit, a `Command` that was sent again counted twice and approved another question |
 | [js_edit_gives_yes_to_refused_subgraph](js_edit_gives_yes_to_refused_subgraph.md) | wrong answer | After an edit, a plain "yes" went to a subgraph's question that had "no" |
 | [js_failure_spreads_to_threads](js_failure_spreads_to_threads.md) | wrong answer | One run's `Conflict` failed every later run of the process |
 | [js_finished_thread_update_erased](js_finished_thread_update_erased.md) | lost data | A second `Command` to a finished thread erased the first one's update |
@@ -450,6 +453,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [large_repeat_never_answered](large_repeat_never_answered.md) | hang | The repeat of a very large request got 504 every time |
 | [largest_requests](largest_requests.md) | broken promise | On a small node, a value of 15 MiB got 429 however often it was sent |
 | [late_answer_empties_thread](late_answer_empties_thread.md) | lost data | After a prune, a repeated answer to a subgraph emptied its LangGraph thread |
+| [late_answer_passes_breakpoint](late_answer_passes_breakpoint.md) | wrong answer | The answer to a question that the thread had left passed a breakpoint |
 | [late_import_misses_its_key](late_import_misses_its_key.md) | lost data | A slow copy of an import that arrived just in time applied again |
 | [late_rule_change](late_rule_change.md) | security | A late copy of `roost tenant resume` undid a later suspension |
 | [leaping_clock_dates_commit_late](leaping_clock_dates_commit_late.md) | wrong answer | A jump of a node's steady clock dates its last commits late, and no time is refused |
@@ -534,6 +538,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [proxy_taken_for_a_node](proxy_taken_for_a_node.md) | lost data, wrong answer | Our clients believed answers that a proxy had made up or cut short |
 | [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
 | [prune_called_unexecuted](prune_called_unexecuted.md) | wrong answer | `prune` said that nothing applied after it had pruned some threads |
+| [prune_forgets_answers](prune_forgets_answers.md) | wrong answer | A prune dropped what tells a late `Command` from a new one |
 | [prune_wipes_a_subgraph](prune_wipes_a_subgraph.md) | lost data | After a prune, going on from the latest checkpoint by its id wiped a subgraph's memory |
 | [pruned_ancestors_cut_a_channel](pruned_ancestors_cut_a_channel.md) | wrong answer | After or beside a prune, a LangGraph `DeltaChannel` read back short |
 | [pruned_under_its_reader](pruned_under_its_reader.md) | wrong answer | A generation that is pruned while it is read is called damaged |
@@ -548,6 +553,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [ready_while_draining](ready_while_draining.md) | other broken promise | `/ready` stayed 200 for over a second after SIGTERM |
 | [recount_called_unexecuted](recount_called_unexecuted.md) | wrong answer | `tenant recount` and `doctor` exited 5 after doing some of their work |
 | [recount_share](recount_share.md) | fairness between tenants | A tenant's deletions escaped its share of the bucket |
+| [recovery_passes_other_threads_breakpoint](recovery_passes_other_threads_breakpoint.md) | wrong answer | A recovery passed the breakpoint of a sub-agent that had another thread |
 | [refused_answer_is_kept](refused_answer_is_kept.md) | wrong answer | A node acted on an answer that LangGraph had refused (fixed, and never released) |
 | [refused_command_applies](refused_command_applies.md) | wrong answer | A LangGraph `Command` that raised `Conflict` was applied, and answered another question |
 | [refused_command_saves_update](refused_command_saves_update.md) | wrong answer | On an older thread, a refused `Command` keeps its update |
