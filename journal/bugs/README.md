@@ -184,6 +184,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [backup_called_unexecuted](backup_called_unexecuted.md) | wrong answer | `roost backup` exited 5, "not executed", after it had changed the backup |
 | [backup_drops_unreadable_rename](backup_drops_unreadable_rename.md) | lost data | A run that could not copy a renamed database deleted its only sound copy |
 | [backup_fleet_keeps_nodes_out](backup_fleet_keeps_nodes_out.md) | hang | The advice for a lost `fleet` kept restarted nodes out |
+| [backup_hangs_for_good](backup_hangs_for_good.md) | hang | A backup of thousands of databases could stop for good |
 | [backup_hangs_on_full_vault](backup_hangs_on_full_vault.md) | hang | A backup to a store that had filled up never ended |
 | [backup_keeps_other_timeline](backup_keeps_other_timeline.md) | lost data | A backup exited 0 with abandoned rows in the place of acknowledged ones |
 | [backup_loosens_its_settings](backup_loosens_its_settings.md) | security | A backup took lost settings for ones that demand nothing |

@@ -6,7 +6,7 @@
 use std::future::ready;
 use std::pin::Pin;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use futures::stream::{BoxStream, Peekable};
 use futures::{StreamExt, stream};
 use roost_format::backup::{Entry, parse_data_key, position};
@@ -101,8 +101,10 @@ fn vouched(original: &Inspector, layout: Layout, began: Instant) -> BoxStream<'_
         names.sort_by_cached_key(|(name, _)| position(layout, name));
         stream::iter(names)
     };
+    // No read is left half done while the copies run. Nothing would poll it, and it could hold a lock that they need.
+    let read = stream::iter(Shard::all()).map(part).chunks(PARTS_AT_ONCE).then(join_all);
     // In either layout, the positions of one part's names lie together.
-    stream::iter(Shard::all()).map(part).buffered(PARTS_AT_ONCE).flatten().boxed()
+    read.flat_map(stream::iter).flatten().boxed()
 }
 
 /// Every object under `prefix`, a page at a time.
