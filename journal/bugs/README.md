@@ -448,6 +448,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [killed_backup_called_damaged](killed_backup_called_damaged.md) | false report of damage (D117, D57) | `verify` found damage in a backup whose last run had been killed |
 | [killed_backup_loses_rotation](killed_backup_loses_rotation.md) | lost data | A killed backup lacked contents that had moved between two names in use |
 | [killed_backup_pages_for_damage](killed_backup_pages_for_damage.md) | a false alarm | A fleet that was restored after a killed run reported damage |
+| [knex_rebuild_deletes_children](knex_rebuild_deletes_children.md) | lost data | Knex's `dropColumn` deleted every child row |
 | [labelled_keys_file_stops_node](labelled_keys_file_stops_node.md) | broken promise | A label in the file of keys stopped an upgraded node |
 | [large_history](large_history.md) | hang | A history of over 32 MiB was acknowledged and could never be read |
 | [large_messages_hang](large_messages_hang.md) | hang | A node that only large messages did not reach kept its databases |

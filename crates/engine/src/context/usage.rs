@@ -26,6 +26,8 @@ pub struct Usage {
     pub sets: Option<Setting>,
     /// The value, if that setting is `foreign_keys`.
     pub foreign_keys: Option<bool>,
+    /// It asks for that setting's value.
+    pub reads_foreign_keys: bool,
     /// It is `PRAGMA roost_self_contained`, which SQLite does not know, and so ignores.
     pub says_self_contained: bool,
     /// It is `PRAGMA roost_leave_no_off`.
@@ -83,6 +85,8 @@ impl Usage {
                 self.reads_a_lease |= second == b"roost_lease";
             }
             ffi::SQLITE_PRAGMA => {
+                self.reads_foreign_keys |=
+                    first.eq_ignore_ascii_case(b"foreign_keys") && second.is_empty();
                 self.says_self_contained |= first.eq_ignore_ascii_case(b"roost_self_contained");
                 self.says_leave_no_off |= first.eq_ignore_ascii_case(b"roost_leave_no_off");
                 self.says_forget_offs |= first.eq_ignore_ascii_case(b"roost_forget_offs");

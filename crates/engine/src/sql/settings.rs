@@ -50,6 +50,8 @@ pub enum Untold {
     Rollback = 1 << (KEYS_PRAGMA_SHIFT - 1),
     /// Its latest request was a script that failed.
     Error = 1 << (KEYS_PRAGMA_SHIFT - 2),
+    /// It has read that foreign keys are on, but they are so only by default.
+    KeysByDefault = 1 << (KEYS_PRAGMA_SHIFT - 3),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +101,7 @@ impl Settings {
     }
 
     pub fn flags(&self) -> Flags {
-        Flags(self.flags.0 & (Untold::Error as u32 - 1))
+        Flags(self.flags.0 & (Untold::KeysByDefault as u32 - 1))
     }
 
     pub fn has(&self, untold: Untold) -> bool {

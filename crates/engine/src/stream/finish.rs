@@ -269,7 +269,7 @@ pub fn run(
         let mut baton = request.baton.clone();
         let mut reply = Reply::new(request.endpoint, ticket.shared.engine.limits.reply_bytes);
         reply.set_finite_floats(request.finite_floats);
-        let keys = ForeignKeys::new(baton.settings.keys_pragma(), request);
+        let keys = ForeignKeys::new(&baton.settings, request);
         let unseen = baton.settings.has(Untold::Rollback);
         let mut runner =
             Runner::new(&connection, status, lost_temp, unseen, is_fresh, &overran, keys);
@@ -359,6 +359,7 @@ fn finish(
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings
         .with_keys_pragma(trace.foreign_keys.pragma())
+        .with(Untold::KeysByDefault, trace.foreign_keys.has_read_default())
         .with(Untold::Rollback, trace.has_unseen_rollback);
     if trace.status == Status::Closed {
         baton.settings = Settings::default();

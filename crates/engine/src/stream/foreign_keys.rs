@@ -4,7 +4,8 @@
 //! off and where a pragma lasts as long as the client. Two rules keep such programs from losing rows:
 //!
 //! - `DROP TABLE` ignores the table's children unless its own stream has said `ON` outside a
-//!   transaction. Migration tools rebuild a table by dropping it.
+//!   transaction. Migration tools rebuild a table by dropping it. Many read the pragma, send `OFF`, and
+//!   then put back what they read. That `ON` does not count, since on a file they would have read 0.
 //! - An `OFF` outside a transaction is presumably meant for its caller's other streams too. Until the
 //!   node takes an `ON` for its sequel, a statement of its fails if an action would change a row. Such an `OFF` is
 //!   *unused* until a later request of its stream commits a change, which shows that the client keeps
@@ -17,7 +18,7 @@
 
 use crate::context::{KeyActions, Ran};
 use crate::request::Request;
-use crate::sql::KeysPragma;
+use crate::sql::{KeysPragma, Settings, Untold};
 use crate::vfs::Connection;
 
 /// What a request has done to its caller's unused `OFF`s. The fields apply in order.
@@ -41,6 +42,8 @@ pub struct KeysNews {
 #[derive(Clone, Copy, Debug)]
 pub struct ForeignKeys {
     pragma: KeysPragma,
+    /// The stream has read that foreign keys are on, and has not asked for that.
+    has_read_default: bool,
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
     expects_a_migration: bool,
@@ -50,15 +53,16 @@ pub struct ForeignKeys {
 }
 
 impl ForeignKeys {
-    pub fn new(pragma: KeysPragma, request: &Request) -> Self {
+    pub fn new(settings: &Settings, request: &Request) -> Self {
         let caller_expects_off = request.expects_keys_off;
-        let pragma = match pragma {
+        let pragma = match settings.keys_pragma() {
             // The caller has said ON on another stream.
             KeysPragma::UnusedOff if !caller_expects_off => KeysPragma::Off,
             other => other,
         };
         Self {
             pragma,
+            has_read_default: settings.has(Untold::KeysByDefault),
             caller_expects_off,
             expects_a_migration: request.expects_a_migration,
             is_self_contained: false,
@@ -69,6 +73,10 @@ impl ForeignKeys {
 
     pub fn pragma(self) -> KeysPragma {
         self.pragma
+    }
+
+    pub fn has_read_default(self) -> bool {
+        self.has_read_default
     }
 
     pub fn news(self) -> Option<KeysNews> {
@@ -109,9 +117,15 @@ impl ForeignKeys {
         if ran.usage.says_forget_offs {
             (self.news.forgets_all, self.caller_expects_off) = (true, false);
         }
+        self.has_read_default |= ran.usage.reads_foreign_keys
+            && self.pragma != KeysPragma::On
+            && connection.enforces_foreign_keys();
         match (ran.usage.foreign_keys, self.pragma) {
-            (Some(true), _) if connection.is_autocommit() => {
-                (self.pragma, self.caller_expects_off) = (KeysPragma::On, false);
+            (Some(true), before) if connection.is_autocommit() => {
+                self.has_read_default &= matches!(before, KeysPragma::Off | KeysPragma::UnusedOff);
+                self.pragma =
+                    if self.has_read_default { KeysPragma::Unsaid } else { KeysPragma::On };
+                self.caller_expects_off = false;
                 let KeysNews { migrates, forgets_all, .. } = self.news;
                 self.news =
                     KeysNews { said_on: true, migrates, forgets_all, ..KeysNews::default() };

@@ -10,6 +10,7 @@ use crate::harness::{TestDatabase, execute, offload, outcome};
 
 const ON: &str = "PRAGMA foreign_keys = ON";
 const OFF: &str = "PRAGMA foreign_keys = OFF";
+const READ: &str = "PRAGMA foreign_keys";
 const CHILDREN: &str = "SELECT count(x) FROM child";
 const REFUSED: &str = "PRAGMA_WITHOUT_EFFECT";
 
@@ -36,14 +37,27 @@ async fn a_drop_reaches_children_only_if_its_own_stream_said_on() {
             // SQLite ignores the pragma in a transaction.
             (&["BEGIN", OFF, ON, "COMMIT"], false),
             (&[ON, "BEGIN", ON, "COMMIT"], true),
+            // On a file these would have read 0, and put that back.
+            (&[READ, OFF, ON], false),
+            (&["SELECT * FROM pragma_foreign_keys", OFF, ON], false),
+            (&[READ, "BEGIN", OFF, "COMMIT", ON], false),
+            (&[READ, OFF, ON, OFF, ON], false),
+            (&[READ, ON], true),
+            (&[OFF, READ, ON], true),
+            (&[ON, READ, OFF, ON], true),
+            (&[READ, OFF, ON, ON], true),
         ] {
-            let db = family(&format!("ON DELETE {action}")).await;
-            let mut client = db.client();
-            client.all_ok(before).await;
-            client.db = db.fail_over();
-            client.db.client().all_ok(&[ON]).await;
-            let told = client.all(&["DROP TABLE t", CHILDREN]).await;
-            assert_eq!(told, if is_on { if_on } else { ["", "1"] }, "{action}, {before:?}");
+            for per_request in [1, usize::MAX] {
+                let db = family(&format!("ON DELETE {action}")).await;
+                let mut client = db.client();
+                for statements in before.chunks(per_request) {
+                    client.all_ok(statements).await;
+                }
+                client.db = db.fail_over();
+                client.db.client().all_ok(&[ON]).await;
+                let told = client.all(&["DROP TABLE t", CHILDREN]).await;
+                assert_eq!(told, if is_on { if_on } else { ["", "1"] }, "{action}, {before:?}");
+            }
         }
     }
 }
