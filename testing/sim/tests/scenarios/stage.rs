@@ -22,6 +22,8 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 pub const ROW: Effect = Effect::Row { bytes: 100 };
 /// Each story is told with this many seeds, which differ in scheduling and in the terms' ids.
 const SEEDS: u64 = 3;
+/// More than any story is told with.
+const SEEDS_APART: u64 = 1000;
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -141,12 +143,18 @@ pub fn play_range<F>(
 
 type Story = Box<dyn FnOnce(Stage) -> BoxFuture<'static, ()> + Send>;
 
+/// `ROOST_TEST_REDRAW=N` tells every story with other seeds, as any change to the node does in effect.
+/// A story that then fails rests on luck, or has found a bug.
+fn redraw() -> u64 {
+    std::env::var("ROOST_TEST_REDRAW").map_or(0, |text| text.parse().expect("a number"))
+}
+
 /// It is not generic, or the simulator's loop would be compiled again for each of hundreds of stories.
 fn play_boxed(seeds: Range<u64>, nodes: usize, config: Config, story: &dyn Fn() -> Story) {
     // For `scripts/breaks`, whose build has the deliberate bugs.
     let name = std::env::var("ROOST_TEST_BREAK").ok();
     let bug = Break::ALL.iter().copied().find(|bug| Some(bug.name()) == name);
-    for seed in seeds {
+    for seed in seeds.map(|seed| seed + SEEDS_APART * redraw()) {
         let (config, story) = (config.clone(), story());
         let report = Sim::run(seed, Logs::Events, async move |sim| {
             bug.into_iter().for_each(Break::switch_on);
