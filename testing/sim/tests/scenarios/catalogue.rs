@@ -737,3 +737,30 @@ fn a_term_is_in_the_catalogue_from_when_it_joins_until_it_has_been_swept() {
         assert!(stage.sim.eventually(seconds(600), || !has_term()).await);
     });
 }
+
+/// The second node spills nothing, so the first one's spill still wins.
+#[test]
+fn a_spill_keeps_the_entries_that_came_while_it_wrote_its_run() {
+    play(1, spilling(), async |stage| {
+        stage.sim.sleep(seconds(30)).await;
+        let (head, runs) = (&*keys::catalogue_head(first_part()).leak(), stage.head().names.runs);
+        let (spiller, ()) =
+            join(stage.audit.next(Moment::CatalogueSpilled), stage.write(0, ROW)).await;
+        let stall = stage.bucket.inject(Some(spiller), BucketFault::StallUnder(head));
+        stage.start_with(Machine(1), catalogued(config()));
+        stage.until(|| stage.has_settled()).await;
+        let mut later = neighbours().skip(1);
+        let later = loop {
+            let database = later.next().unwrap();
+            stage.write(database, ROW).await;
+            if stage.owner(database) != spiller {
+                break name(database);
+            }
+        };
+        stage.until(|| stage.head().names.entry(&later).is_some()).await;
+        assert_eq!(stage.head().names.runs, runs);
+        drop(stall);
+        // The audit fails the run if the catalogue loses an entry.
+        stage.until(|| stage.head().names.runs != runs).await;
+    });
+}

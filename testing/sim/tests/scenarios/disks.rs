@@ -93,3 +93,17 @@ fn an_import_that_needs_a_hung_disk_is_refused_and_not_left_waiting() {
         assert!(matches!(ended, Some(Err(Unanswered::Failed(Failure::Retry(_))))), "{ended:?}");
     });
 }
+
+#[test]
+fn an_import_takes_nothing_from_a_disk_that_has_dropped_its_writes() {
+    play(1, little_memory(), async |stage| {
+        stage.write(1, Effect::Blob { bytes: 2 << 20 }).await;
+        let file = stream::iter([Ok::<_, Failure>(stage.export(1).await.unwrap())]);
+        let _stale = stage.disk(NODE).inject(DiskFault::Stale);
+        let import = stage.call(NODE, async |node: Node| {
+            node.import(&Account::own(&name(0)), roost_node::Caller::ANY_WRITER, None, file).await
+        });
+        let ended = import.await;
+        assert!(matches!(ended, Err(Unanswered::Failed(Failure::Retry(_)))), "{ended:?}");
+    });
+}

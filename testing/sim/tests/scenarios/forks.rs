@@ -544,3 +544,26 @@ fn forks_that_must_copy_wait_for_each_other_for_as_long_as_that_takes() {
         assert_eq!(count(&stage, 128, IN_FTS5).await, 0);
     });
 }
+
+/// The fork's record can be read, so each review of the pin finds the fork undecided.
+#[test]
+fn a_pin_outlasts_its_reviews_while_its_forks_swap_is_on_its_way() {
+    play(1, sharing(), async |stage| {
+        stage.fill_the_parent().await;
+        let original = stage.export(0).await.unwrap();
+        let [from, to] = [0, 1].map(|database| Account::own(&name(database)));
+        let fork = async move |node: Node| node.fork(&from, &to, Caller::ANY_WRITER, None).await;
+        let pinned = stage.audit.next(Moment::Checkpointed);
+        let hold_it_up = async {
+            pinned.await;
+            let record = &*keys::database(&name(1)).leak();
+            let _stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(record));
+            stage.delete(0).await.unwrap();
+            stage.sim.sleep(GONE_WITHIN).await;
+            assert_eq!(stage.pins(0), 1);
+        };
+        _ = join(stage.call(Machine(0), fork), hold_it_up).await;
+        stage.until(|| stage.times(Moment::Shared) == 1).await;
+        assert!(stage.export(1).await.unwrap() == original);
+    });
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roost_layout as layout;
 use roost_node::{Caller, Request};
+use roost_sim::check::Moment;
 use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::Verb;
 use serde_json::{Value, json};
@@ -135,4 +136,16 @@ fn a_kept_record_that_has_changed_since_loses_its_claim() {
             }
         },
     );
+}
+
+#[test]
+fn a_read_of_a_dead_owners_database_shows_the_commits_in_its_log() {
+    play(2, sleepy(), async |stage| {
+        put_to_sleep(&stage, ROW).await;
+        stage.write(0, ROW).await;
+        stage.crash(stage.owner(0));
+        stage.audit.next(Moment::SealFinished).await;
+        stage.sim.sleep(ROUND_TRIP * 2).await;
+        assert_eq!(glance(&stage).await, 2);
+    });
 }

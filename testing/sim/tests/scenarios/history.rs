@@ -12,7 +12,7 @@ use roost_node::{Account, Caller, Config, Failure, Inspector, Node, Retention};
 use roost_protocol::archiving::ArchiveLimits;
 use roost_sim::Unanswered;
 use roost_sim::check::Moment;
-use roost_sim::world::{BucketFault, Climate, Machine, Requests};
+use roost_sim::world::{BucketFault, BucketRequest, Climate, Machine, Requests, Verb};
 use rusqlite::{Connection, MAIN_DB};
 
 use crate::damage::{REMOVE, expect_damage, replace_the_node};
@@ -771,4 +771,161 @@ fn a_small_node_reads_no_more_of_a_large_run_than_an_earlier_state_needs() {
         let time_allowed = Duration::from_secs_f64(room / link_bytes_per_s) + ROUND_TRIP * 10;
         assert!(took < time_allowed, "it read more than it has memory for, in {took:?}");
     });
+}
+
+/// The audit fails the run if an object goes that the record still names.
+#[test]
+fn a_checkpoint_deletes_nothing_before_its_swap_has_landed() {
+    for retain_s in [0, 60] {
+        play(1, keeping(retain_s), async |stage| {
+            for version in 0..10 {
+                stage.write_version(version, 200_000).await;
+                let stall =
+                    stage.bucket.inject(None, BucketFault::StallWritesUnder(layout::RECORDS));
+                stage.sim.sleep(seconds(15)).await;
+                drop(stall);
+                stage.until_asleep(0).await;
+            }
+            assert!(stage.times(Moment::LayerDeleted) > 0);
+        });
+    }
+}
+
+/// The audit fails the run if an object goes that the record still names.
+#[test]
+fn a_visitor_whose_swap_loses_to_a_claim_deletes_nothing() {
+    play(1, keeping(300), async |stage| {
+        stage.write_versions(2, 200_000, 60).await;
+        let record = &*keys::database(&name(0)).leak();
+        let hang = stage.bucket.inject(None, BucketFault::Hang(Requests::WritesUnder(record)));
+        let is_swap = |it: &BucketRequest| it.verb == Verb::Put && it.key == record;
+        while !stage.bucket.requests_during(stage.sim.sleep(ROUND_TRIP)).await.iter().any(is_swap) {
+        }
+        drop(hang);
+        for _ in 0..30 {
+            stage.run(0, &["UPDATE t SET version = version + 1"]).await;
+            stage.sim.sleep(seconds(1)).await;
+        }
+        assert_eq!(stage.times(Moment::Visited), 0, "the visitor's swap has won");
+    });
+}
+
+#[test]
+fn a_state_that_expires_under_its_reader_is_not_called_damaged() {
+    play(1, keeping(300), async |stage| {
+        let (txid, own) = (stage.write_versions(3, 400_000, 60).await[0], stage.clone());
+        let read = async move |inspector: Inspector| {
+            let latest = inspector.state(&name(0)).await.unwrap().unwrap();
+            assert!(own.sim.eventually(seconds(900), || own.has_only_the_present()).await);
+            inspector.state_at(latest, Point::TxId(txid)).await.err()
+        };
+        let failure = stage.inspect(OPERATOR, 1000.0, read).await;
+        let has_expired = matches!(&failure, Some(Failure::BadRequest { code, .. }) if code == Failure::HISTORY_EXPIRED);
+        assert!(has_expired, "{failure:?}");
+    });
+}
+
+/// The state has two layers. The lower is still the database's, and the upper has been merged away.
+#[test]
+fn a_fork_of_an_earlier_state_copies_the_pages_that_hide_those_of_a_layer_which_it_shares() {
+    play(1, keeping(600), async |stage| {
+        let fill = "CREATE TABLE t AS WITH RECURSIVE c(i) AS (VALUES (1) UNION ALL \
+                    SELECT i + 1 FROM c LIMIT 800) SELECT i, randomblob(4000) AS body FROM c";
+        let rewrite = "UPDATE t SET body = randomblob(4000) WHERE i <= 80";
+        for sql in [fill, rewrite, "CREATE TABLE u(x)"] {
+            stage.run(0, &[sql]).await;
+            // So that the next commit begins a span, whose base this is.
+            stage.sim.sleep(seconds(160)).await;
+        }
+        let (txid, then) = (stage.oldest_and_newest().await.1, stage.export(0).await.unwrap());
+        stage.run(0, &[rewrite]).await;
+        stage.until_asleep(0).await;
+        let fork = async move |it: Node| {
+            let (to, point) = (Account::own(&name(1)), Some(Point::TxId(txid)));
+            it.fork_at((&account(), point), &to, Caller::ANY_WRITER, None).await
+        };
+        stage.call(stage.running()[0], fork).await.unwrap();
+        assert_eq!(stage.times(Moment::Shared), 1);
+        assert!(stage.export(1).await.unwrap() == then);
+    });
+}
+
+#[test]
+fn a_deletion_takes_the_history_out_of_the_bucket_though_the_present_has_no_layer() {
+    play(1, keeping(600), async |stage| {
+        let small = stage.write_version(0, 10).await;
+        stage.write_versions(2, 400_000, 160).await;
+        stage.restore(stage.running()[0], small).await;
+        stage.sim.sleep(seconds(160)).await;
+        assert!(
+            stage.audit.record(&name(0)).unwrap().layers.is_empty() && stage.bytes_in_objects() > 0
+        );
+        stage.delete(0).await.unwrap();
+        assert!(stage.sim.eventually(seconds(10), || stage.bytes_in_objects() == 0).await);
+    });
+}
+
+/// Its commit lands, and it dies before any reply could show it the store's clock.
+#[test]
+fn a_sealer_doubts_the_times_of_a_pause_that_its_node_never_noticed() {
+    play(
+        1,
+        Config { format: Format::V5, sleep_after: seconds(600), ..keeping(DAY_S) },
+        async |stage| {
+            stage.write_version(0, 100).await;
+            let (began, host) = (stage.written_at().await, stage.host(Machine(0)).unwrap());
+            stage.sim.sleep(seconds(30)).await;
+            let unseen = [host.freeze(None), host.stop_clock()];
+            stage.sim.sleep(seconds(300)).await;
+            host.set_wall_clock_error(-300.0);
+            drop(unseen);
+            let deaf = stage.bucket.inject(None, BucketFault::Deaf);
+            stage.sim.within(seconds(1), stage.run(0, &["UPDATE t SET version = 1"])).await;
+            stage.crash(Machine(0));
+            drop(deaf);
+            stage.grow(1).await;
+            assert_eq!(stage.version_at(stage.oldest_and_newest().await.1).await, Ok(1));
+            let within_the_pause = stage.version_as_of(Point::At(began + seconds(200))).await;
+            assert_eq!(within_the_pause, Err("BAD_REQUEST".into()));
+        },
+    );
+}
+
+/// No node runs when the store's clock goes wrong, so none sees it jump.
+#[test]
+fn a_time_is_refused_if_the_stores_clock_and_the_nodes_name_different_states() {
+    play(1, Config { format: Format::V5, ..keeping(DAY_S) }, async |stage| {
+        stage.write_version(0, 100).await;
+        let (began, true_began) = (stage.written_at().await, stage.sim.now());
+        stage.sim.sleep(seconds(60)).await;
+        stage.crash(Machine(0));
+        stage.bucket.set_clock_error(100.0);
+        stage.grow(1).await;
+        stage.write_version(1, 100).await;
+        let later = began + (stage.sim.now() - true_began) + seconds(50);
+        stage.sim.sleep(seconds(200)).await;
+        assert_eq!(stage.version_as_of(Point::At(later)).await, Err("BAD_REQUEST".into()));
+    });
+}
+
+/// The commit that ends the state is stamped with a time from before the pause.
+#[test]
+fn a_pause_that_both_clocks_missed_does_not_shorten_the_retention() {
+    play(
+        1,
+        Config { format: Format::V5, sleep_after: seconds(20), ..keeping(900) },
+        async |stage| {
+            let (txid, host) = (stage.write_version(0, 100).await, stage.host(Machine(0)).unwrap());
+            let unseen = [host.freeze(None), host.stop_clock()];
+            stage.sim.sleep(seconds(400)).await;
+            host.set_wall_clock_error(-400.0);
+            drop(unseen);
+            let ended = stage.sim.now();
+            stage.write_version(1, 100).await;
+            stage.sim.sleep(seconds(30)).await;
+            stage.write_version(2, 100).await;
+            stage.sim.sleep(ended + seconds(890) - stage.sim.now()).await;
+            assert_eq!(stage.version_at(txid).await, Ok(0));
+        },
+    );
 }

@@ -10,7 +10,7 @@ use roost_sim::check::Moment;
 use roost_sim::clients::Manner;
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
-use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, seconds};
+use crate::stage::{ROUND_TRIP, ROW, Stage, config, name, play, play_with_each_read, seconds};
 
 const NODES: usize = 7;
 const DATABASES: usize = 28;
@@ -91,7 +91,7 @@ fn nobody_waits_out_the_read_lease_of_a_node_that_has_given_up_its_term() {
 /// Its log is sound, so its read lease is fresh. It never hears of the seal, which ends before that lease does.
 #[test]
 fn a_node_that_has_given_up_its_term_answers_no_read_on_the_rest_of_its_lease() {
-    play(3, config(), async |stage| {
+    play_with_each_read(3, config(), async |stage| {
         stage.write_all(DATABASES, Manner::DOGGED).await;
         let held = (0..).find(|&database| stage.owner(database) == SICK).unwrap();
         let peers = stage.all_but(SICK);

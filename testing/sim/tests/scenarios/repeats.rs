@@ -1210,3 +1210,16 @@ fn a_key_outlasts_leaps_of_its_owners_clocks() {
         assert_eq!(stage.rows().await, "1");
     });
 }
+
+#[test]
+fn a_repeat_gets_its_first_reply_from_a_node_that_has_only_the_checkpoint() {
+    play(1, sleepy(), async |stage| {
+        let write = batch(Some("k"), NEW, &[CREATE, INSERT]);
+        let first = stage.send(&write).await.unwrap();
+        stage.until_asleep(0).await;
+        stage.crash(Machine(0));
+        stage.grow(1).await;
+        assert_eq!(stage.send(&write).await.unwrap(), first);
+        assert_eq!(stage.rows().await, "1");
+    });
+}

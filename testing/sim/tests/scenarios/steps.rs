@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use roost_format::{Format, TxId};
+use roost_layout as layout;
 use roost_node::{Config, ReadMode, Request, Response};
 use roost_sim::world::BucketFault;
 use serde_json::{Value, json};
@@ -281,4 +282,38 @@ fn every_commit_that_changed_nothing_gets_its_reply_again_after_a_failover() {
             assert_eq!(copy.send(&[READ]).await, next);
         });
     }
+}
+
+/// The bucket can be read, so a peek witnesses the rollback at once.
+#[test]
+fn a_provisional_rollback_that_has_its_witness_still_waits_for_the_commits_that_it_saw() {
+    play(1, in_format_5(), async |stage| {
+        stage.must(&SCHEMA).await;
+        let stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(layout::LOG));
+        let steps = async {
+            stage.sim.sleep(ROUND_TRIP).await;
+            let mut stream = stage.stream(PROVISIONAL);
+            assert_eq!(stream.send(&["BEGIN IMMEDIATE", READ]).await, "1");
+            let heal = async {
+                stage.sim.sleep(seconds(2)).await;
+                drop(stall);
+            };
+            let ((told, took), ()) = join(stage.timed(stream.send(&["ROLLBACK"])), heal).await;
+            assert!(told == "ok" && took > seconds(2), "{told} after {took:?}");
+        };
+        join(stage.must(&[TAKE]), steps).await;
+    });
+}
+
+/// The flag ends at its default, but the connection keeps a `LIKE` of its own.
+#[test]
+fn no_stream_gets_a_connection_on_which_another_has_run_a_pragma() {
+    play(1, config(), async |stage| {
+        stage.must(&SCHEMA).await;
+        let on_and_off =
+            ["PRAGMA case_sensitive_like = ON", "PRAGMA case_sensitive_like = OFF", CLOSE];
+        let own_likes = "SELECT sum(NOT builtin) FROM pragma_function_list WHERE name = 'like'";
+        assert_eq!(stage.stream(DEFAULT).send(&on_and_off).await, "ok");
+        assert_eq!(stage.stream(DEFAULT).send(&[own_likes, CLOSE]).await, "0");
+    });
 }

@@ -388,3 +388,15 @@ fn a_layer_that_a_dead_heir_had_not_named_yet_is_deleted() {
         stage.read_back(1).await;
     });
 }
+
+/// One node is too few to be left a fleet's databases, so its seals name no heirs.
+#[test]
+fn a_claim_first_settles_who_the_heirs_are() {
+    play(3, bequeathing(), async |stage| {
+        bequeath(&stage, 1).await;
+        stage.running().into_iter().for_each(|machine| stage.crash(machine));
+        stage.grow(1).await;
+        stage.write(0, ROW).await;
+        stage.read_back(1).await;
+    });
+}
