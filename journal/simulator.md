@@ -26,7 +26,7 @@ runs the garbage must go, and fresh nodes read everything back.
 
 ## Can the checkers fail?
 
-`scripts/breaks` switches on each bug of `testing/breaks` in turn. (They were patch files at first, which stopped applying whenever the code moved.) Seeds that failed, of the first 200:
+`scripts/breaks` switches on each bug of `testing/breaks` in turn, and [each now has a scenario too](breaks.md). (They were patch files at first, which stopped applying whenever the code moved.) Seeds that failed, of the first 200:
 
 | break | seeds | break | seeds |
 |---|---|---|---|

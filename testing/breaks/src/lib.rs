@@ -5,7 +5,8 @@
 //! the binary. No manifest asks for the feature, so Cargo's unification of features cannot bring
 //! it in, and the `roost` command refuses to compile with it.
 //!
-//! To add one, name it below, put its switch in the code, and run `scripts/breaks NAME`.
+//! To add one, name it below, put its switch in the code, give it an entry in `catchers.toml`, and
+//! run `scripts/breaks NAME`.
 
 use std::cell::Cell;
 

@@ -1,0 +1,33 @@
+# What catches each deliberate bug
+
+## The problem
+
+`scripts/breaks` asked random seeds to catch each bug of `testing/breaks`, 32 seeds of two kinds at a time, and up to 5,000 of each.
+When [one bug's path had moved to another kind of seed](bugs/break_of_splits_unplayed.md), the miss took 50 minutes to report.
+Sixteen rare bugs were not tried at all in a full test run, and nine had a file of scenarios in place of seeds.
+
+## Now
+
+[One table](../testing/breaks/catchers.toml) names a scenario for each of the 142 bugs, and for 133 of them a kind of seed.
+
+- **Every bug's scenario** must pass without it and fail with it. One that is expected to fail does not count.
+- **Seeds** must still find the 117 bugs that they had to find before. The search plays one seed at a time, and leaves a bug at its first catch.
+- **All bugs share one budget** of 6,000 seeds, so any number of misses cost at most that much.
+
+| on six threads of a busy machine | CPU | seeds |
+|---|---|---|
+| the scenarios | 133 s | |
+| the search | 710 s | 782 |
+| the search before, counted from its batches | | over 4,000 |
+| a miss, now and before | | 6,000 in all, and 10,000 for each |
+
+Of the 117, the rarest were each caught by about one seed in 90: `a-lost-batch-counts-as-entered` (3 of 263) and `an-unwell-node-keeps-its-gate-open` (3 of 280).
+The last bug of a search has some 5,000 seeds to itself, so even at one in 400 it is missed by chance in 4 runs of a million. A miss therefore means that a change has hidden the bug's path.
+
+## Finding the scenarios
+
+A build that printed each switch as it was reached gave the scenarios that could catch a bug, and those were played with it, the cheapest of its topic first.
+An existing scenario was kept if it passed without the bug and failed with it on four sets of seeds. For 24 bugs none of those that were tried failed, and 12 more were caught only by the way, or for a wrong reason. They have new stories.
+
+**Wrong reasons.** Five bugs of the read lease also switch off the peers' confirmation, which would hide them. Scenarios of that confirmation therefore fail with each of them, and show nothing about the lease: see `read_leases.rs` for those that do.
+Two scenarios of a node that gives up its term had stopped testing its gate when witnessed reads became the default, since such a read waits for the bucket anyway. The one in `overlaps.rs` is now told with quick reads too.
