@@ -789,6 +789,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 |---|---|---|
 | [abandonments_uncounted](abandonments_uncounted.md) | weak test | The test of abandoned writes no longer showed that any was abandoned |
 | [audit_missed_outages](audit_missed_outages.md) | weak test | The short audit's check of P5 could not fail, and its forgery hid that |
+| [break_of_splits_unplayed](break_of_splits_unplayed.md) | weak test | No seed that was tried could catch one of the deliberate bugs |
 | [first_wake_called_slow](first_wake_called_slow.md) | weak test | The lab called a failover slow when nobody had asked for the database |
 | [greed_passed_a_dead_node](greed_passed_a_dead_node.md) | weak test | `greed.py` said "holds" with its node frozen |
 | [greedy_queries_test_loosened](greedy_queries_test_loosened.md) | weak test | A test of SQL's memory limit had been loosened, and depended on the machine's memory |
