@@ -43,6 +43,10 @@ pub async fn shorten(
     wanted: u32,
     roots: &[String],
 ) -> Result<u32, ShortenError> {
+    // Until SQLite has written to an imported file, its header may have a stale count.
+    if file.len_bytes() <= offset(wanted + 1) {
+        return Ok((file.len_bytes() / PAGE_BYTES as u64) as u32);
+    }
     let mut header = read(file, 1).await?;
     let (page_count, usable_bytes) = (word(&header, PAGE_COUNT_AT), usable_bytes(&header));
     if page_count <= wanted || word(&header, LARGEST_ROOT_AT) != 0 {

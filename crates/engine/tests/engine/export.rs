@@ -4,7 +4,7 @@ use std::convert::Infallible;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use roost_engine::{Eraser, Limits, PurgeBy, PurgeError, needs_purge};
+use roost_engine::{Eraser, Limits, PurgeBy, PurgeError, needs_purge, shorten};
 use roost_format::{PAGE_BYTES, Page};
 use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB};
@@ -414,4 +414,13 @@ async fn a_merged_index_takes_no_more_pages_than_its_parts() {
     ));
     let exported = export(stored.clone()).await.unwrap();
     assert!(exported.len() <= stored.len(), "merged_index_outgrows_quota");
+}
+
+#[tokio::test]
+async fn a_copy_that_has_not_grown_is_left_alone_whatever_its_header_counts() {
+    let mut stored = file("CREATE TABLE t (a)");
+    stored[28..32].copy_from_slice(&1000_u32.to_be_bytes());
+    let mut copy = InMemory(stored.clone());
+    assert_eq!(shorten(&mut copy, 2, &[]).await.unwrap(), 2);
+    assert!(copy.0 == stored);
 }
