@@ -163,6 +163,15 @@ test("npm's libsql commits all of a transaction or none", async () => {
   assert.deepEqual(await notes(other), ["c", "d", "e", "f"]);
 });
 
+test("npm's libsql refuses a script whose savepoint its close would drop", async () => {
+  const { name } = await database("http");
+  const db = new Database(shared.url(name));
+  for (const rest of ["SELECT * FROM notes", "PRAGMA user_version", "INSERT INTO notes (body) VALUES ('a'); ROLLBACK TO a"]) {
+    assert.throws(() => db.exec(`SAVEPOINT a; ${rest}`), /a transaction was left open/);
+  }
+  db.exec("SAVEPOINT a; SELECT * FROM notes; RELEASE a");
+});
+
 test("npm's libsql loses no child once it has closed the stream that turned foreign keys off", async () => {
   const { name, 0: other } = await database("http");
   await other.batch([insert("a"), insert("b"), "CREATE TABLE tags (note REFERENCES notes ON DELETE CASCADE)", "INSERT INTO tags VALUES (1), (2)"]);

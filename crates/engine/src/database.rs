@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_format::{Changes, DatabaseName, Epoch, TxId};
+use roost_format::{Changes, DatabaseName, Epoch, TermId, TxId};
 use roost_memory::tuning::SQL_PIECE_BYTES;
 use roost_memory::{Cause, Reclaimable, Use};
 use roost_protocol::leases::LeaseTable;
@@ -17,7 +17,7 @@ use crate::fiber;
 use crate::limits::Limits;
 use crate::outside::{Offload, PageSource};
 use crate::pages::{Cut, Habits, History, Past, Turn, TurnQueue};
-use crate::request::baton::StreamId;
+use crate::request::baton::{Hold, StreamId};
 use crate::request::{Request, RequestId};
 use crate::state::{Kept, Shared, State};
 use crate::stream::{self, Executed, Ticket};
@@ -178,6 +178,14 @@ impl Database {
     pub fn answer_again(&self, request: &Request, key: u128) -> Option<Executed> {
         let (id, now) = (request.id(key), self.0.engine.env.now());
         self.0.state.lock().kept.streams.answer_again(id, now).map(Executed::from)
+    }
+
+    /// The peer that took the last step of the request's transaction, if that is libSQL's Rust client's and
+    /// the request has come another way.
+    pub fn former_door(&self, request: &Request) -> Option<TermId> {
+        let Hold::Connection { stream, .. } = request.baton.hold else { return None };
+        let door = self.0.state.lock().kept.streams.door_of(stream);
+        door.filter(|_| door != request.door)
     }
 
     /// For a request that has its reply. `None` if its stream holds nothing that idleness could end.

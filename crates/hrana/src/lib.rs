@@ -2,6 +2,7 @@
 //! It knows no SQL, and does no I/O.
 
 mod argument;
+pub mod ending;
 mod json;
 mod reply;
 mod request;

@@ -115,6 +115,7 @@ impl Client {
         }
         let http = turns.read(connection, Box::pin(self.serve_http1(start, stream)));
         let served = connection.cut().run_until_cancelled(http).await;
+        Box::pin(connection.tie.handle_close(&authorizer.node)).await;
         let upgrade = connection.upgrade.lock().take();
         if let (Some(()), Some(upgrade)) = (served, upgrade) {
             connection.note_multiplexing();
@@ -132,6 +133,10 @@ impl Client {
             }
         };
         self.closing.run_until_cancelled(idle).await;
+        // After a pause it would only be refused.
+        if self.connection.pauses() == self.authorizer.node.pauses() {
+            Box::pin(self.connection.tie.until_free()).await;
+        }
     }
 
     async fn serve_http2(self: &Arc<Self>, stream: impl Stream) {
@@ -165,6 +170,7 @@ impl Client {
                 if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
                     buffer.end();
                 } else if !buffer.end_request() {
+                    self.connection.tie.undo();
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }
                 Ok::<_, Infallible>(reply)

@@ -8,4 +8,5 @@
 //! The request's body is dropped first, so a refusal that waits holds next to no memory.
 
 pub mod admission;
+mod endings;
 pub mod socket_call;

@@ -1,5 +1,6 @@
 //! Reading and checking the request headers that Roost defines.
 
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, HOST};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use roost_node::ReadMode;
 
@@ -57,6 +58,12 @@ pub fn check_in_time(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
 /// That client fails to parse a whole reply if there is an infinity in it.
 pub fn is_rust_client(headers: &HeaderMap) -> bool {
     headers.get(&LIBSQL_CLIENT).is_some_and(|name| name.as_bytes().starts_with(b"libsql-remote-"))
+}
+
+/// That client sends just these, in this order. A proxy adds a header or moves `Host` to the front.
+pub fn is_direct_rust_client(headers: &HeaderMap) -> bool {
+    is_rust_client(headers)
+        && headers.keys().eq([&AUTHORIZATION, &LIBSQL_CLIENT, &HOST, &CONTENT_LENGTH])
 }
 
 /// Python's `libsql` wraps the Rust client, and may discard the error of a script.

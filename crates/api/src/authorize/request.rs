@@ -18,7 +18,8 @@ use serde_json::json;
 
 use super::authorizer::Authorizer;
 use super::headers::{
-    IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_python_client, is_rust_client, read_mode,
+    IDEMPOTENCY_KEY, check_in_time, idempotency_key, is_direct_rust_client, is_python_client,
+    is_rust_client, read_mode,
 };
 use super::origins::{self, Origin};
 use super::paths::Route;
@@ -67,8 +68,11 @@ impl Authorizer {
         let asked_first = head.headers.contains_key(EXPECT);
         let mut open = connection.begin_request();
         let origin = self.origins.iter().find(|origin| origin.has_sent(&head)).cloned();
+        let keeps_baton = is_rust_client(&head.headers)
+            && head.uri.path().ends_with("/pipeline")
+            && !head.headers.contains_key(&IDEMPOTENCY_KEY);
         let job = self.judge(head, candidate, origin.is_some(), &mut open);
-        Judged { received: Received::new(job, asked_first, open), origin }
+        Judged { received: Received::new(job, asked_first, keeps_baton, open), origin }
     }
 
     /// In an overload, finds whose SQL a request is, by its path and token alone. That lets it do nothing.
@@ -166,6 +170,7 @@ impl Authorizer {
                     wants_route: headers.contains_key(&ROOST_ROUTE),
                     finite_floats: endpoint != Endpoint::Cursor && is_rust_client(headers),
                     drops_errors: endpoint != Endpoint::Cursor && is_python_client(headers),
+                    is_direct: !connection.is_multiplexed() && is_direct_rust_client(headers),
                     attempt: candidate
                         .map_or_else(|| self.begin_attempt(headers, &pass.access), |it| it.attempt),
                 };

@@ -34,6 +34,7 @@ use roost_protocol::scheduler::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::reply::{Reply, holding};
+use super::tie::{Notices, Tie};
 
 /// What strangers hold counts this many times. It leaves them some, since every client begins as one.
 const STRANGER_WEIGHT: usize = 8;
@@ -56,6 +57,7 @@ pub struct Connections {
     max_bytes: usize,
     memory: Holder,
     hasher: RandomState,
+    notices: Arc<Notices>,
 }
 
 /// What [`Connections`] knows of each.
@@ -88,6 +90,7 @@ impl Connections {
             max_bytes,
             memory,
             hasher: RandomState::new(),
+            notices: Arc::default(),
         })
     }
 
@@ -122,6 +125,7 @@ impl Connections {
             unread_bodies,
             upgrade,
             lookout: tokio::sync::Mutex::default(),
+            tie: Tie::new(self.notices.clone()),
         })
     }
 
@@ -212,6 +216,7 @@ pub struct Connection {
     pub upgrade: Mutex<Option<Upgrade>>,
     /// Of the requests that wait for their bodies, the one that holds this watches the node's memory.
     pub lookout: tokio::sync::Mutex<()>,
+    pub tie: Tie,
 }
 
 /// A WebSocket handshake that has been accepted.

@@ -53,6 +53,8 @@ pub struct SqlHead {
     pub wants_route: bool,
     pub finite_floats: bool,
     pub drops_errors: bool,
+    /// It comes from libSQL's Rust client, through no proxy that reads HTTP.
+    pub is_direct: bool,
     pub attempt: Attempt,
 }
 

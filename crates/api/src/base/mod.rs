@@ -13,3 +13,4 @@ pub mod limits;
 pub mod point;
 pub mod problem;
 pub mod reply;
+pub mod tie;

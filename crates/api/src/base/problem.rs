@@ -197,6 +197,10 @@ impl Problem {
 
     /// As a socket reports it, with the same code.
     pub fn into_refusal(self) -> Refusal {
+        self.to_refusal()
+    }
+
+    pub fn to_refusal(&self) -> Refusal {
         Refusal::new(self.status_and_code().1, self.message())
     }
 

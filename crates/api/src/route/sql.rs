@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
-use roost_hrana::{Endpoint, with_drops_errors, with_finite_floats};
-use roost_memory::Holder;
-use roost_node::{Account, Course, Failure, ReadMode, Request, Response, Ruling};
+use roost_hrana::ending::{Ending, without_ending_mark};
+use roost_hrana::{Endpoint, glimpse_baton, with_drops_errors, with_finite_floats};
+use roost_memory::{Charge, Holder};
+use roost_node::{
+    Account, Course, Failure, ReadMode, Request, Response, Ruling, baton_holds_connection,
+};
 use serde_json::json;
 
 use super::routes::Routes;
@@ -19,6 +22,8 @@ use crate::base::problem::Problem;
 use crate::base::reply::{JSON, ROOST_TXID, Reply, json_reply, reply};
 
 const JSON_LINES: &str = "application/x-ndjson";
+/// A client that leaves the rest of a cursor's reply unread closes its connection, unless all of it has arrived.
+const ONE_PACKET_BYTES: usize = 1 << 10;
 
 impl Routes {
     pub async fn hrana(
@@ -37,10 +42,15 @@ impl Routes {
             wants_route,
             finite_floats,
             drops_errors,
+            is_direct,
             mut attempt,
         } = head;
         let account @ Account { tenant, database: name } = holder.account();
-        let read = self.count_while(account, body::read(&holder, connection, body)).await;
+        let read = body::read(&holder, connection, body);
+        let read = match finite_floats {
+            true => Box::pin(self.count_unless_ending(account, read)).await,
+            false => self.count_while(account, read).await,
+        };
         if let Err(refusal @ Problem::Node(Failure::Overloaded(_))) = read {
             drop_rest(body, StatusCode::TOO_MANY_REQUESTS).await;
             attempt.end();
@@ -57,6 +67,9 @@ impl Routes {
         let (body, _charge) = read?;
         if attempt.judge(account, Some(&body), Duration::ZERO) == Ruling::Surplus {
             return Err(Problem::Surplus);
+        }
+        if is_direct {
+            Box::pin(connection.tie.begin_step(glimpse_baton(&body))).await;
         }
         let body = if finite_floats { with_finite_floats(body) } else { body };
         let body = if drops_errors { with_drops_errors(body) } else { body };
@@ -76,11 +89,37 @@ impl Routes {
         };
         let answer = self.node.respond_after(attempt.take_arrival(), request).await;
         attempt.end();
-        let mut reply = answered(content_type, &holder, answer?, is_step)?;
+        let answer = answer?;
+        if is_direct {
+            let is_read_whole =
+                endpoint != Endpoint::Cursor || answer.body.len() <= ONE_PACKET_BYTES;
+            let baton = is_read_whole.then(|| glimpse_baton(&answer.body)).flatten();
+            let baton = baton.filter(|baton| baton_holds_connection(baton));
+            connection.tie.end_step(account, access.caller(), baton);
+        }
+        let mut reply = answered(content_type, &holder, answer, is_step)?;
         if wants_route && let Some(nodes) = self.node.way_to(name) {
             reply.headers_mut().insert(&ROOST_ROUTE, route(nodes));
         }
         Ok(body::in_pieces(holder, reply))
+    }
+
+    /// For libSQL's Rust client, whose programs are left with the most to mend if a lone COMMIT or ROLLBACK
+    /// fails. Like a socket's release, that lets go of a transaction, so it is not counted and no rate refuses it.
+    async fn count_unless_ending(
+        &self,
+        account: &Account,
+        read: impl Future<Output = Result<(Bytes, Charge), Problem>>,
+    ) -> Result<(Bytes, Charge), Problem> {
+        let (body, charge) = read.await?;
+        match (Course::of(&body) == Course::Step).then(|| Ending::of_body(&body)).flatten() {
+            Some(Ending::Commit(_)) => Ok((without_ending_mark(body), charge)),
+            Some(Ending::Rollback(_)) => Ok((body, charge)),
+            Some(Ending::Script | Ending::Begin) | None => {
+                self.node.count_request(account).await?;
+                Ok((body, charge))
+            }
+        }
     }
 
     pub async fn tail(

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{Age, DatabaseName, GrantId, KeyScope, RequestKey, Step, TxId};
+use roost_format::{Age, DatabaseName, GrantId, KeyScope, RequestKey, Step, TermId, TxId};
+use roost_hrana::ending::Mark;
 use roost_hrana::{Endpoint, Pipeline, Sql, Statement, StreamRequest};
 use roost_memory::Holder;
 use roost_protocol::leases::Leasing;
@@ -49,6 +50,8 @@ pub struct Request {
     pub(crate) finite_floats: bool,
     pub(crate) drops_errors: bool,
     pub(crate) baton: Baton,
+    mark: Option<Mark>,
+    pub(crate) door: Option<TermId>,
     pub(crate) requests: Arc<Vec<StreamRequest>>,
     pub(crate) body_hash: u64,
     scope_mark: u64,
@@ -79,9 +82,9 @@ impl Request {
         pipeline: Pipeline,
     ) -> Result<Self, BadRequest> {
         let name = &holder.account().database;
-        let baton = match &pipeline.baton {
-            Some(text) => key.verify(name, caller, text)?,
-            None => Baton::default(),
+        let (mark, baton) = match pipeline.baton.as_deref().map(Mark::split) {
+            Some((mark, text)) => (mark, key.verify(name, caller, text)?),
+            None => (None, Baton::default()),
         };
         unasked_close::check(&pipeline, baton.hold)?;
         // Whoever has the baton of a held stream is its client.
@@ -103,6 +106,8 @@ impl Request {
             judged: Now::default(),
             must_commit: false,
             baton,
+            mark,
+            door: None,
             requests: Arc::new(pipeline.requests),
             body_hash: xxhash_rust::xxh3::xxh3_64_with_seed(body, seed ^ endpoint as u64)
                 ^ scope_mark,
@@ -166,6 +171,37 @@ impl Request {
     /// as it runs, those are lost.
     pub fn holds_a_connection(&self) -> bool {
         matches!(self.baton.hold, Hold::Connection { .. })
+    }
+
+    /// Says which peer took it from its client, unless the owner did.
+    pub fn note_door(&mut self, door: TermId) {
+        self.door = Some(door);
+    }
+
+    /// Unless it is a repeat of a commit, it finds its transaction lost.
+    pub fn abandon_transaction(&mut self) {
+        self.mark = Some(Mark::Abandoned);
+    }
+
+    /// Whether it ends the transaction that its stream has open, and does not run in it. That stream's latest
+    /// baton has this `sequence`.
+    ///
+    /// A client that has missed a reply has only a used baton to roll back with. Other SQL under a used baton
+    /// may be a mistake that its sender can still mend, but libSQL's Rust client never gets the later one.
+    pub(crate) fn abandons(&self, sequence: u64) -> bool {
+        let lets_go = matches!(self.requests[..], [StreamRequest::Close])
+            || self.is_of_rust_client() && self.closes_its_stream();
+        self.in_transaction()
+            && match self.mark {
+                Some(Mark::Abandoned) => true,
+                Some(Mark::Ending) if sequence == self.baton.sequence => true,
+                _ => lets_go && sequence != self.baton.sequence,
+            }
+    }
+
+    /// The node that took a pipeline sets `finite_floats` for that client. Of a cursor it is not known.
+    pub(crate) fn is_of_rust_client(&self) -> bool {
+        self.finite_floats && self.endpoint != Endpoint::Cursor
     }
 
     pub fn is_empty(&self) -> bool {

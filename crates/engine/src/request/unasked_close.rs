@@ -6,7 +6,8 @@
 //! The client keeps its baton if the whole request fails. The transaction then goes on, as it does
 //! after a failed statement in SQLite.
 
-use roost_hrana::{Batch, Pipeline, Sql, StreamRequest, StreamState};
+use roost_hrana::ending::Ending;
+use roost_hrana::{Batch, Pipeline, StreamRequest, StreamState};
 
 use super::baton::Hold;
 use crate::error::BadRequest;
@@ -18,9 +19,8 @@ pub fn check(pipeline: &Pipeline, hold: Hold) -> Result<(), BadRequest> {
         && let Hold::Connection { in_transaction: true, .. } | Hold::LostTransaction = hold
         && let [StreamRequest::Batch(Batch { steps }), GetAutocommit, Close] =
             &pipeline.requests[..]
-        && let [step] = &steps[..]
-        && let Sql::Text(sql) = &step.statement.sql
-        && !ends_transaction(sql)
+        && steps.len() == 1
+        && Ending::of(&pipeline.requests) == Some(Ending::Script)
     {
         let message = "not executed, since the client would close its stream after this statement, \
             as it does after one that was prepared before the BEGIN. The transaction has not been \
@@ -28,12 +28,4 @@ pub fn check(pipeline: &Pipeline, hold: Hold) -> Result<(), BadRequest> {
         return Err(BadRequest { code: StreamState::ERROR_CODE, message: message.to_owned() });
     }
     Ok(())
-}
-
-/// The client parses each statement and prints it anew, so the text has no comments.
-fn ends_transaction(sql: &str) -> bool {
-    let mut words = sql.split([' ', ';']);
-    let first = words.next().unwrap_or_default();
-    let is = |word| first.eq_ignore_ascii_case(word);
-    is("COMMIT") || is("END") || is("ROLLBACK") && !words.any(|it| it.eq_ignore_ascii_case("TO"))
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_format::{PAGE_BYTES, Tenant, TxId};
+use roost_format::{PAGE_BYTES, Tenant, TermId, TxId};
 use roost_memory::{Charge, Holder, Reclaimable, Use};
 use tokio::sync::oneshot;
 
@@ -51,6 +51,9 @@ pub struct Held {
     /// That of the only baton which continues the stream.
     pub sequence: u64,
     pub transaction_began: Option<Duration>,
+    pub is_of_rust_client: bool,
+    /// The [door](crate::Request::note_door) of its latest request.
+    pub door: Option<TermId>,
     pub has_temp_objects: bool,
     /// Its token is.
     pub is_read_only: bool,
@@ -143,6 +146,19 @@ impl Streams {
 
     pub fn is_held_for_another(&self, stream: StreamId, caller: [u8; 17]) -> bool {
         self.held.get(&stream).is_some_and(|held| held.caller != caller)
+    }
+
+    /// Returns the stream if no request has it and `is_abandoned` says so of its sequence number. It is to
+    /// be closed outside the database's lock.
+    pub fn abandon(&mut self, id: StreamId, is_abandoned: impl Fn(u64) -> bool) -> Option<Held> {
+        self.held.get(&id).filter(|it| it.connection.is_some() && is_abandoned(it.sequence))?;
+        self.held.remove(&id)
+    }
+
+    /// If libSQL's Rust client has a transaction open on the stream.
+    pub fn door_of(&self, id: StreamId) -> Option<TermId> {
+        let held = self.held.get(&id)?;
+        held.door.filter(|_| held.is_of_rust_client && held.transaction_began.is_some())
     }
 
     /// For a repeat of a held stream's latest request. Its client may only now get the baton, so

@@ -161,14 +161,17 @@ impl Leftovers {
             Kind::Savepoint(_) if !self.began => self.add(Leftover::Uncommitted, origin),
             // Whichever savepoint it names, it undoes at least all that came after the latest.
             Kind::Savepoint(SavepointOp::RollBack) => {
-                let latest = self.latest_savepoint;
+                let (latest, is_asked) = (self.latest_savepoint, !self.is_close_unasked);
                 self.remove(|left, place| {
-                    left == Leftover::Opening || left == Leftover::Uncommitted && place > latest
+                    left == Leftover::Opening && is_asked
+                        || left == Leftover::Uncommitted && place > latest
                 });
             }
             _ if ran.writes || self.is_close_unasked && !self.began => {
                 self.add(Leftover::Uncommitted, origin);
             }
+            // Its user will write next, whatever it has read.
+            _ if self.is_close_unasked => {}
             Kind::Other | Kind::Pragma if ran.has_columns && !ran.is_in_script => {
                 self.remove(|left, _| left == Leftover::Opening);
             }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_format::TermId;
 use roost_memory::{Holder, Use};
 
 use crate::error::ExecuteError;
@@ -20,6 +21,8 @@ pub enum Admitted {
 /// Dropped unsettled, it leaves no trace of the request, and the stream's transaction is lost.
 pub struct Ticket {
     caller: [u8; 17],
+    is_of_rust_client: bool,
+    door: Option<TermId>,
     pub shared: Arc<Shared>,
     pub holder: Holder,
     pub request: RequestId,
@@ -60,7 +63,7 @@ impl Ticket {
         let position = stream.map(|stream| (stream, request.baton.sequence));
         loop {
             let now = shared.engine.env.now();
-            let found = match &mut *shared.state.lock() {
+            let (found, abandoned) = match &mut *shared.state.lock() {
                 State { closed: true, .. } => return Err(ExecuteError::Closed),
                 // A baton's signature says so too, but whoever has read the bucket can make one.
                 State { kept: Kept { streams, .. }, .. }
@@ -69,10 +72,13 @@ impl Ticket {
                     return Err(invalid_baton().into());
                 }
                 State { kept: Kept { streams, .. }, .. } => {
-                    streams.admit(id, position, now, &shared.engine.limits)?
+                    let abandons = |sequence| request.abandons(sequence);
+                    let abandoned = stream.and_then(|it| streams.abandon(it, abandons));
+                    (streams.admit(id, position, now, &shared.engine.limits), abandoned)
                 }
             };
-            match found {
+            drop(abandoned);
+            match found? {
                 Found::Answered(answer) => return Ok(Admitted::Repeat(answer)),
                 Found::InFlight(answer) => {
                     if let Ok(answer) = answer.await {
@@ -84,6 +90,8 @@ impl Ticket {
                     let (shared, holder) = (shared.clone(), request.holder.clone());
                     let ticket = Self {
                         caller,
+                        is_of_rust_client: request.is_of_rust_client(),
+                        door: request.door,
                         shared,
                         holder,
                         request: id,
@@ -136,6 +144,8 @@ impl Ticket {
 
         if let Destination::Stream { id, sequence, ended_transaction } = destination {
             let excused_until = before.as_ref().map_or(now, |it| it.excused_until);
+            let is_of_rust_client =
+                self.is_of_rust_client || before.as_ref().is_some_and(|it| it.is_of_rust_client);
             let (opened_by, began) = match before {
                 Some(before) => {
                     (before.opened_by, before.transaction_began.filter(|_| !ended_transaction))
@@ -151,6 +161,8 @@ impl Ticket {
                 caller: self.caller,
                 sequence,
                 transaction_began,
+                is_of_rust_client,
+                door: self.door,
                 has_temp_objects,
                 is_read_only,
                 connection,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::lazy;
 use roost_engine::Request;
+use roost_format::TermId;
 use roost_hrana::Pipeline;
 use roost_memory::{Cause, Holder, OverShare};
 use roost_protocol::scheduler::End;
@@ -26,7 +27,7 @@ const READ_LEASE_WAIT: Duration = LONGEST_WAIT;
 
 /// Where a call comes from, and how to tell that nobody waits for its answer any more.
 pub(crate) enum Origin {
-    Peer(HangUp),
+    Peer(HangUp, TermId),
     Here(HangUp),
     /// The owner itself, as it [checks indexes](super::indexes).
     Upkeep(HangUp),
@@ -57,7 +58,7 @@ impl<'a> Admitted<'a> {
         let holder = term.service.memory.holder(&call.account());
         // A peer's call may lie in a buffer of twice its size. Our own client's body is charged already.
         let (copies, charged_bytes) = match origin {
-            Origin::Peer(_) => (2, 0),
+            Origin::Peer(..) => (2, 0),
             Origin::Upkeep(_) => (1, 0),
             Origin::Here(_) => (0, sql.body.len()),
         };
@@ -74,6 +75,9 @@ impl<'a> Admitted<'a> {
         let (held_bytes, is_upkeep) =
             (body_bytes + charged_bytes, matches!(origin, Origin::Upkeep(_)));
         request.note_body_charge(held_bytes);
+        if let Origin::Peer(_, door) = origin {
+            request.note_door(*door);
+        }
         if is_upkeep {
             request.allow_long_statements();
         }

@@ -28,7 +28,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(8);
 pub(super) async fn describe(
     term: &Arc<Term>,
     call: &Call,
-    (Origin::Peer(mut hang_up) | Origin::Here(mut hang_up) | Origin::Upkeep(mut hang_up)): Origin,
+    (Origin::Peer(mut hang_up, _) | Origin::Here(mut hang_up) | Origin::Upkeep(mut hang_up)): Origin,
 ) -> Result<Outcome, Absent> {
     let held_until = term.tasks.now() + LONGEST_HOLD.min((call.deadline - term.tasks.now()) / 2);
     let (account, after) = (&call.account(), call.waits_after.as_deref().copied());

@@ -9,7 +9,7 @@
 //! state       backlog, open, table, glanced, earlier_homes, term
 //! coming      home, wake, enter, succession
 //! going       checkpoint, on_demand, timers, replace, handover, abandoned, orphans, visits, forks
-//! a request   queue, cargo, commit, repeats, foreign_keys, leases, execute, line, job, glance, admit, gate, serve, describe, admin, settle, dispatch
+//! a request   queue, cargo, commit, repeats, doors, foreign_keys, leases, execute, line, job, glance, admit, gate, serve, describe, admin, settle, dispatch
 //! upkeep      archiving, bequests, reclaim, rebalance, stocktaking, maintenance, start
 //! ```
 //!
@@ -31,6 +31,7 @@ mod checkpoint;
 mod commit;
 mod describe;
 mod dispatch;
+mod doors;
 mod earlier_homes;
 mod enter;
 mod execute;

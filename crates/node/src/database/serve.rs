@@ -16,7 +16,7 @@ use super::gate::Gated;
 use super::job::Job;
 use super::repeats::{FirstCopy, Recalled, Ungated, recall};
 use super::table::{Absent, IfUnused, InUse};
-use super::{Term, foreign_keys, glance, indexes, leases};
+use super::{Term, doors, foreign_keys, glance, indexes, leases};
 use crate::cluster::messages::{Call, Outcome, Sql};
 use crate::request::{Failure, ReadMode};
 use crate::runtime::scheduler::{Run, Scheduler, Seat};
@@ -69,7 +69,7 @@ async fn answer<'a>(
     let account = call.account();
     let Ok(seat) = term.take_seat(call, &account) else { return Ok(Answer::SentBack) };
     let mut admitted = Admitted::new(term, (call, sql), &origin, feedback).await?;
-    let (Origin::Peer(mut hang_up) | Origin::Here(mut hang_up) | Origin::Upkeep(mut hang_up)) =
+    let (Origin::Peer(mut hang_up, _) | Origin::Here(mut hang_up) | Origin::Upkeep(mut hang_up)) =
         origin;
     let Admitted { ref mut request, held_bytes, mode, freshness, .. } = admitted;
     let if_unused = match () {
@@ -126,6 +126,7 @@ async fn prepare(
     if may_check && database.timeline.has_unchecked_indexes() {
         indexes::check(term, database, call, request, upkeep, feedback).await?;
     }
+    doors::check(term, database, request).await;
     request.date_next_baton(database.age(term.tasks.now()));
     if request.in_transaction() && matches!(mode, ReadMode::Witnessed | ReadMode::Strict) {
         database.timeline.gate.expect_a_transaction();

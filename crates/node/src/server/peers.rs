@@ -28,8 +28,10 @@ impl Node {
         let reply = match message {
             Message::Call(call) => {
                 let (call, mut feedback) = (call.completed(), Feedback::default());
-                let outcome =
-                    server.service.serve(to, &call, Origin::Peer(hang_up), &mut feedback).await;
+                let outcome = server
+                    .service
+                    .serve(to, &call, Origin::Peer(hang_up, from), &mut feedback)
+                    .await;
                 Reply::of(&Ending { clock: server.tasks.now(), feedback, outcome })
             }
             Message::News(news) => {

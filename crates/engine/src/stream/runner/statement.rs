@@ -100,17 +100,25 @@ impl<'a> Runner<'a> {
             return Err(self.halt(kind));
         }
         let reader = self.lost_reader.take().filter(|_| kind == Kind::Commit && compiled.is_ok());
+        // npm's `libsql` sends no second ROLLBACK if one has been lost, so its next BEGIN must do for one.
+        let leaves_lost = status == Status::LostTransaction
+            && self.is_rust_client
+            && matches!(kind, Kind::Begin { .. });
         let outcome = match room {
             _ if let Some(reader) = reader => {
                 let outcome = self.run_compiled(compiled, kind, args, named_args, out);
                 self.trace.shown = reader.snapshot;
                 outcome
             }
+            _ if leaves_lost => (self.check_status(status, Kind::Commit, compiled.is_ok()))
+                .and_then(|()| Err(self.transaction_lost())),
             Err(too_large) if !kind.ends_transaction() => Err(too_large.into()),
             _ => (self.check_status(status, kind, compiled.is_ok()))
                 .and_then(|()| self.run_compiled(compiled, kind, args, named_args, out)),
         };
-        if let (Err(error), true) = (&outcome, was_autocommit && kind.begins_transaction()) {
+        if let (Err(error), true) =
+            (&outcome, leaves_lost || was_autocommit && kind.begins_transaction())
+        {
             self.halt_behind_begin(error);
         }
         self.end_stray_read();

@@ -1,0 +1,115 @@
+//! The transaction that is lost if a connection closes, since a COMMIT or ROLLBACK may have been lost with it.
+//!
+//! Only libSQL's Rust client goes on with its baton after a request has got no reply. It keeps one connection
+//! open from step to step, so a close shows that something has failed. A proxy's close shows nothing, so only
+//! a connection that comes straight from that client, and has been used twice, is tied.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_hrana::Endpoint;
+use roost_hrana::ending::Mark;
+use roost_node::{Account, Caller, Node, Request};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+/// A transaction that has been idle for this long has expired.
+const LASTS: Duration = Duration::from_secs(30);
+/// How long a stopping node waits for a client to end its transaction, and then for an owner to hear of one.
+const PATIENCE: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// The batons whose owners are being told of a close, each with a token that is cancelled once that is done.
+#[derive(Default)]
+pub struct Notices(Mutex<HashMap<String, CancellationToken>>);
+
+pub struct Tie {
+    notices: Arc<Notices>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    has_served: bool,
+    transaction: Option<Box<Transaction>>,
+}
+
+struct Transaction {
+    account: Account,
+    caller: Caller,
+    baton: String,
+    /// It is [`Mark::Abandoned`] while a step is under way, whose reply may never arrive.
+    mark: Mark,
+    since: Instant,
+}
+
+impl Tie {
+    pub fn new(notices: Arc<Notices>) -> Self {
+        Self { notices, state: Mutex::default() }
+    }
+
+    /// For a request with this baton. It waits, so as not to overtake the news of its last connection's close.
+    pub async fn begin_step(&self, baton: Option<&str>) {
+        {
+            let transaction = &mut self.state.lock().transaction;
+            transaction.take_if(|it| Some(&*it.baton) != baton);
+            transaction.iter_mut().for_each(|it| it.mark = Mark::Abandoned);
+        }
+        let notice = baton.and_then(|baton| self.notices.0.lock().get(baton).cloned());
+        if let Some(notice) = notice {
+            notice.cancelled().await;
+        }
+    }
+
+    /// For a reply, with the baton of the transaction that it leaves open.
+    pub fn end_step(&self, account: &Account, caller: Caller, baton: Option<&str>) {
+        let state = &mut *self.state.lock();
+        let has_served = std::mem::replace(&mut state.has_served, true);
+        state.transaction = baton.filter(|_| has_served).map(|baton| {
+            let (account, baton, since) = (account.clone(), baton.to_owned(), Instant::now());
+            // Nothing that happens meanwhile, such as a pause, keeps it from letting go.
+            let caller = Caller { admitted: None, ..caller };
+            Box::new(Transaction { account, caller, baton, mark: Mark::Ending, since })
+        });
+    }
+
+    /// For a connection whose close will say nothing about a transaction.
+    pub fn undo(&self) {
+        self.state.lock().transaction = None;
+    }
+
+    /// A transaction is better finished than lost.
+    pub async fn until_free(&self) {
+        let until = Instant::now() + PATIENCE;
+        let is_tied =
+            || self.state.lock().transaction.as_ref().is_some_and(|it| it.since.elapsed() < LASTS);
+        while is_tied() && Instant::now() < until {
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub async fn handle_close(&self, node: &Node) {
+        let transaction = self.state.lock().transaction.take();
+        let Some(transaction) = transaction.filter(|it| it.since.elapsed() < LASTS) else { return };
+        let Transaction { account, caller, baton, mark, .. } = *transaction;
+        let told = CancellationToken::new();
+        self.notices.0.lock().insert(baton.clone(), told.clone());
+        let _told = told.drop_guard();
+        let request = Request {
+            name: account.database,
+            tenant: account.tenant,
+            caller,
+            endpoint: Endpoint::PipelineV3,
+            body: json!({ "baton": mark.put_on(&baton), "requests": [] }).to_string().into(),
+            idempotency_key: None,
+            read: None,
+            leasing: None,
+        };
+        // It is refused if the transaction has ended or gone on.
+        _ = timeout(PATIENCE, node.request(request)).await;
+        self.notices.0.lock().remove(&baton);
+    }
+}
