@@ -34,6 +34,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [doctor_probe_blocks_backup](doctor_probe_blocks_backup.md) | broken promise (D111) | `roost doctor` leaves objects behind if writes land late |
 | [drizzle_migration_applies_again](drizzle_migration_applies_again.md) | wrong answer | Workers that open a database together each apply Drizzle's migration (fixed for the manual's code) |
 | [edit_drops_dead_run](edit_drops_dead_run.md) | wrong answer | After an edit, a dead worker's run never came due |
+| [end_of_a_transaction](end_of_a_transaction.md) | lost data | Later statements joined a transaction whose `COMMIT` or `ROLLBACK` had failed (fixed; open for a request that a proxy loses) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed in format 5, but for a remnant) |
 | [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in format 5) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
@@ -500,6 +501,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [ninth_database](ninth_database.md) | broken promise (D73) | A raise that came after a deletion let a tenant past its limit on databases |
 | [no_after_a_later_error_is_taken_for_yes](no_after_a_later_error_is_taken_for_yes.md) | wrong answer | A "no" to a question that a task or a subgraph has left is dropped |
 | [no_after_an_error_is_taken_for_yes](no_after_an_error_is_taken_for_yes.md) | wrong answer | After a node's error, another answer to its question was dropped |
+| [npm_savepoint_script_autocommits](npm_savepoint_script_autocommits.md) | wrong answer | A script's savepoint was dropped, and later writes committed by themselves |
 | [old_loan_defeats_backup_order](old_loan_defeats_backup_order.md) | lost data | A killed backup lacks contents that were renamed onto a name with an old loan |
 | [old_schema](old_schema.md) | wrong answer | A stream that kept its connection was described and refused by a schema that had been changed |
 | [old_snapshot_invents_a_lapse](old_snapshot_invents_a_lapse.md) | wrong answer | An old snapshot called a released lease lapsed |
