@@ -2,8 +2,8 @@
 `survey::vouched` reads four parts of the catalogue ahead with `buffered`, and those are polled only while a copy's slot is free. One is left holding
 the `logged_epochs` mutex, and all 250 copies then wait for it in `state_as_of`. With --control the fleet has 500 databases, too few to fill the slots.
 With --s3 the commands see the latency of S3."""
-import json, os, subprocess, sys, time
-from fleet import BIN, KEYS, Fleet, each, verdict
+import json, os, sys, time
+from fleet import KEYS, Fleet, each, verdict
 
 COUNT, ROUNDS, AT_ONCE = 500 if "--control" in sys.argv else 8000, 10, int(os.environ.get("AT_ONCE", 4))
 fleet = Fleet()
