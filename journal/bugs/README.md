@@ -64,6 +64,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [last_segments](last_segments.md) | lost data | The removal of a dead node's last segments lost their commits without an error (fixed, but for a remnant) |
 | [last_wake_is_forgotten](last_wake_is_forgotten.md) | lost data | A record that was set back soon after its node's death was believed (fixed in part) |
 | [late_layer](late_layer.md) | deleted data that stays | A very late copy of a layer's write brought deleted rows back for good (fixed; open in its time, for a write that lands between two searches) (fixed in part) |
+| [lease_rerun_loses_temp](lease_rerun_loses_temp.md) | needless refusal | A pipeline that is run again for a lease loses its stream's TEMP objects |
 | [log_is_not_by_epoch](log_is_not_by_epoch.md) | a departure from the requirements | The log's prefix is named for a node's term |
 | [long_fork_given_up](long_fork_given_up.md) | hang | `roost fork` could never finish a copy that needed over five minutes (fixed, first in the command and later in the node) (fixed in part) |
 | [long_list_erases_index](long_list_erases_index.md) | lost data, wrong answer | Acknowledged INSERTs destroyed an FTS4 index once one term's list passed 16 MiB (fixed in part) |
@@ -154,6 +155,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 | [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (guarded) |
+| [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back (fixed in part) |
 
 ## Fixed
 
@@ -782,7 +784,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [witnessed_overload_ends_late](witnessed_overload_ends_late.md) | a missed bound of a scenario | A backlog of default reads can take over a tenth longer than its work |
 | [write_commits_behind_a_grant_it_missed](write_commits_behind_a_grant_it_missed.md) | wrong answer (P2) | A write that asked about a lease committed behind its grant |
-| [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
 ## Checks that were too weak

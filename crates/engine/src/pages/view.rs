@@ -205,6 +205,7 @@ impl View {
         };
         (self.seen, self.snapshots_taken) = (version.txid, self.snapshots_taken + 1);
         self.snapshot = Some(version);
+        self.leases_told.iter_mut().for_each(|told| told.handle_snapshot());
     }
 
     pub fn end_read(&mut self) {
@@ -340,9 +341,11 @@ impl View {
         if needs_owner { self.need_owner().map(|()| state) } else { Ok(state) }
     }
 
-    /// At a request's end, for its commit. A transaction that is still open keeps a copy.
+    /// At a request's end, for its commit. A transaction that is still open keeps its part.
     pub fn take_leases_told(&mut self) -> Option<Box<Told>> {
-        if self.snapshot.is_some() { self.leases_told.clone() } else { self.leases_told.take() }
+        let told = self.leases_told.take()?;
+        self.leases_told = self.snapshot.as_ref().map(|_| Box::new(told.of_open_transaction()));
+        Some(told)
     }
 
     pub fn may_write(&self) -> bool {

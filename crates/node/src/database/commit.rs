@@ -109,9 +109,9 @@ impl OpenDatabase {
                 .map_err(|refusal| Failure::of_lease(leasing, refusal))?,
             None => None,
         };
-        let own = leasing.map(|(leasing, _)| leasing.name());
-        if leases_told
-            .is_some_and(|told| !told.still_holds(append.leases(), own, now.since_origin()))
+        let own = || leasing.map(|(leasing, grant)| leasing.fence(grant));
+        if let Some(told) = leases_told
+            && !told.still_holds(append.leases(), own().as_ref(), now.since_origin())
         {
             return Err(Failure::retry("A lease that the request asked about has changed"));
         }

@@ -264,8 +264,8 @@ fn a_transaction_reads_a_lease_and_rows_of_one_state() {
 #[test]
 fn a_write_does_not_commit_behind_a_change_of_a_lease_that_it_asked_about() {
     const ONE: &str = "SELECT roost_lease('run')";
-    const MANY: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 999) \
-        SELECT count(roost_lease(iif(i < 999, 'n' || i, 'run'))) FROM n";
+    const MANY: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000) \
+        SELECT count(roost_lease(iif(i < 2000, 'n' || i, 'run'))) FROM n";
     let cases = [
         ("BEGIN", ONE, "grant", "0"),
         ("BEGIN IMMEDIATE", ONE, "grant", "0"),
