@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import anyio
@@ -112,3 +113,31 @@ async def test_nor_does_a_cancellation_that_also_stops_every_later_await(
         has_left.set()
         await asyncio.gather(*client._left_running)
     assert_closed(proxy, fleet, db)
+
+
+def test_a_statement_that_is_encoded_while_another_is_out_stays_in_the_transaction(
+    proxied: roost.Client, proxy: Proxy, db: roost.Database
+) -> None:
+    is_out, is_encoding = threading.Event(), threading.Event()
+
+    class SlowToEncode(list[int]):
+        def __iter__(self) -> Any:
+            is_encoding.set()
+            first.result(60)
+            return super().__iter__()
+
+    def hold_the_reply() -> None:
+        is_out.set()
+        is_encoding.wait(60)
+
+    with (
+        contextlib.suppress(LookupError),
+        proxied.database(db.name).transaction() as transaction,
+        ThreadPoolExecutor() as pool,
+    ):
+        proxy.after_each = hold_the_reply
+        first = pool.submit(transaction.execute, INSERT)
+        assert is_out.wait(60)
+        transaction.execute("INSERT INTO t VALUES (?)", SlowToEncode([1]))
+        raise LookupError
+    assert db.execute(COUNT).rows == [(0,)]

@@ -50,8 +50,11 @@ class Stream:
 
     def execute(self, statement: Statement) -> Plan[Result]:
         # If the statement cannot be encoded, the transaction keeps its baton and goes on.
-        body, key = _step_body(statement, self._baton), new_key()
-        baton = self._take_baton()
+        expected, key = self._baton, new_key()
+        body = _step_body(statement, expected)
+        if (baton := self._take_baton()) != expected:
+            # Another thread's statement was answered meanwhile.
+            body = _step_body(statement, baton)
         # Until its answer shows otherwise, since that may never come.
         self._was_ended = hrana.ends_transaction(statement)
         self._unanswered = _Unanswered(baton, None if self._was_ended else body, key)
