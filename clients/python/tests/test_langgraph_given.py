@@ -1,16 +1,18 @@
 """What a node has made of its state, and which of its messages it has picked, count in a call."""
 
+import contextlib
 import itertools
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypedDict
 
 import pytest
 from conversation import thread
-from langchain_core.messages import AIMessage, HumanMessage
+from langchain_core.messages import AIMessage, HumanMessage, RemoveMessage
 from langgraph.func import task
 from langgraph.graph import START, MessagesState, StateGraph
-from langgraph.types import Command, interrupt
+from langgraph.types import Command, RetryPolicy, interrupt
 from pydantic import BaseModel
 from test_langgraph_durability import chain
 
@@ -79,6 +81,74 @@ def test_a_state_that_is_changed_in_place_counts_by_that_change(
     assert len(calls) == 1
 
 
+def test_so_does_a_change_that_the_resume_leaves_out(client: roost.Client, name: str) -> None:
+    changes = [{"payee": "ann"}, {}]
+
+    def node(state: Any) -> None:
+        state.update(changes.pop(0))
+        interrupt(task(lambda it: it["payee"])(state).result())
+
+    graph = only(node, Fields).compile(RoostSaver(client))
+    graph.invoke({"payee": "bob"}, thread(name))
+    with pytest.raises(roost.Rejected, match="CALL_CHANGED"):
+        graph.invoke(YES, thread(name))
+
+
+@pytest.mark.parametrize("change", ["a field is set", "a list grows"])
+@pytest.mark.parametrize("editor", ["a task", "a neighbour", "an earlier attempt"])
+def test_what_another_has_changed_of_the_state_changes_no_call(
+    client: roost.Client, name: str, change: str, editor: str
+) -> None:
+    has_edited, calls = threading.Event(), list[Any]()
+
+    def edit(state: Any) -> None:
+        CHANGES[change](state, "ann")
+        has_edited.set()
+
+    def node(state: Any) -> None:
+        state["note"] = "Its own change counts as ever."
+        if editor == "a task":
+            task(edit)(state).result()
+        elif editor == "a neighbour":
+            assert has_edited.wait(60)
+        task(lambda it: calls.append(it))(state).result()
+        if not has_edited.is_set():
+            edit(state)
+            raise ConnectionError
+        interrupt("done?")
+
+    retry = RetryPolicy(initial_interval=0, jitter=False)
+    builder = StateGraph(Fields).add_node(node, retry_policy=retry).add_edge(START, "node")
+    if editor == "a neighbour":
+        builder.add_node(edit).add_edge(START, "edit")
+    graph: Any = builder.compile(RoostSaver(client))
+    graph.invoke({"payee": "", "items": [], "note": ""}, thread(name))
+    assert "__interrupt__" not in graph.invoke(YES, thread(name))
+    assert len(calls) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/changed_state_gets_old_result.md"
+)
+def test_a_retry_that_makes_another_change_gets_no_old_result(
+    client: roost.Client, name: str
+) -> None:
+    payees, results = ["ann", "bob"], list[str]()
+
+    def node(state: Any) -> None:
+        state["payee"] = payees.pop(0)
+        results.append(task(lambda it: it["payee"])(state).result())
+        if payees:
+            raise ConnectionError
+
+    retry = RetryPolicy(initial_interval=0, jitter=False)
+    builder = StateGraph(Fields).add_node(node, retry_policy=retry).add_edge(START, "node")
+    graph: Any = builder.compile(RoostSaver(client))
+    with contextlib.suppress(roost.Rejected):
+        graph.invoke({"payee": ""}, thread(name))
+    assert results != ["ann", "ann"]
+
+
 def use(value: Any, code: str) -> Any:
     return interrupt(value if code == "QUESTION_CHANGED" else task(lambda _: 1)(value).result())
 
@@ -128,6 +198,31 @@ def test_an_answer_may_add_the_draft_and_another_equal_message(
     graph = only(node, MessagesState).compile(RoostSaver(client))
     graph.invoke({"messages": ["ok", "ok"]}, thread(name))
     answer: Any = Command(resume="yes", update={"messages": [draft, "ok"]})
+    assert "__interrupt__" not in graph.invoke(answer, thread(name))
+
+
+def test_a_message_keeps_its_result_when_an_equal_one_is_removed(
+    client: roost.Client, name: str
+) -> None:
+    def node(state: Any) -> None:
+        results.append([task(lambda it: it.id)(it).result() for it in state["messages"][::-1]])
+        interrupt("done?")
+
+    results, messages = list[Any](), [HumanMessage("Go on.", id=it) for it in "ab"]
+    graph = only(node, MessagesState).compile(RoostSaver(client))
+    graph.invoke({"messages": messages}, thread(name))
+    graph.invoke(Command(resume="yes", update={"messages": [RemoveMessage("a")]}), thread(name))
+    assert results == [["b", "a"], ["b"]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=roost.Rejected, reason="journal/bugs/trim_changes_equal_message.md"
+)
+def test_and_so_does_it_keep_its_answer(client: roost.Client, name: str) -> None:
+    builder = only(lambda it: interrupt(it["messages"][-1]) and None, MessagesState)
+    graph = builder.compile(RoostSaver(client))
+    graph.invoke({"messages": [HumanMessage("Go on.", id=it) for it in "ab"]}, thread(name))
+    answer: Any = Command(resume="yes", update={"messages": [RemoveMessage("a")]})
     assert "__interrupt__" not in graph.invoke(answer, thread(name))
 
 

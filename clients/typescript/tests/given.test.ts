@@ -1,6 +1,6 @@
 // What a node has made of its state, and which of its messages it has picked, count in a call.
 
-import { AIMessage, HumanMessage } from "@langchain/core/messages";
+import { AIMessage, HumanMessage, RemoveMessage } from "@langchain/core/messages";
 import {
   Annotation,
   Command,
@@ -76,6 +76,45 @@ test.for(Object.entries(CHANGES))(
   },
 );
 
+test("so does a change that the resume leaves out", async () => {
+  const changes = [{ payee: "ann" }, {}];
+  const node = (state: Fields) => use(Object.assign(state, changes.shift()), "CALL_CHANGED");
+  expect(await answered(node, { payee: "bob" })).toBe("CALL_CHANGED");
+});
+
+test.for(["a task", "a neighbour", "an earlier attempt"])(
+  "what %s has changed of the state changes no call",
+  async (editor) => {
+    for (const change of ["a field is set", "a list grows"]) {
+      const [pay, thread] = [vi.fn((_: unknown) => "paid"), newThread()];
+      const edit = vi.fn((state: Fields) => {
+        CHANGES[change]?.(state, "ann");
+        return {};
+      });
+      const node = async (state: Fields) => {
+        state.note = "Its own change counts as ever.";
+        if (editor === "a task") await task("edit", edit)(state);
+        if (editor === "a neighbour") await vi.waitUntil(() => edit.mock.calls.length, 60_000);
+        await task("pay", pay)(state);
+        if (edit.mock.calls.length === 0 && edit(state)) throw new Error("down");
+        return interrupt("done?") && {};
+      };
+      const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false };
+      const graph = new StateGraph(State)
+        .addNode("node", node, { retryPolicy })
+        .addNode("other", (state) => (editor === "a neighbour" ? edit(state) : {}))
+        .addEdge(START, "node")
+        .addEdge(START, "other")
+        .compile({ checkpointer });
+      await graph.invoke({ payee: "", items: [] }, thread);
+      expect(await graph.invoke(new Command({ resume: "yes" }), thread)).not.toHaveProperty(
+        "__interrupt__",
+      );
+      expect(pay).toHaveBeenCalledTimes(1);
+    }
+  },
+);
+
 type Node = (state: Fields) => unknown;
 const inSubgraph = (options: object) => (node: Node) => {
   const graph = only(node).compile(options);
@@ -112,6 +151,17 @@ test.for(CODES)("an answer may add the draft and another equal message: %s", asy
   expect(await answered(node, { messages: [ok(), ok()] }, { messages: [draft, ok()] })).toBe(
     "done",
   );
+});
+
+test("a message keeps its result when an equal one is removed", async () => {
+  const [results, idOf] = [[] as unknown[], task("idOf", (it: { id?: string }) => `${it.id}`)];
+  const node: Node = async ({ messages }) => {
+    for (const it of [...messages].reverse()) results.push(await idOf(it));
+    interrupt("done?");
+  };
+  const messages = [..."ab"].map((id) => new HumanMessage({ id, content: "Go on." }));
+  const update = { messages: [new RemoveMessage({ id: "a" })] };
+  expect([await answered(node, { messages }, update), results]).toEqual(["done", ["b", "a", "b"]]);
 });
 
 const declined = (fields: object) => Object.assign(new Error("Declined"), fields);

@@ -12,6 +12,7 @@ import { areApart, type Origin } from "./branches.js";
 import { isSame as isEqual } from "./commands.js";
 import { digestOf } from "./digests.js";
 import type { Given } from "./given.js";
+import { EDIT } from "./in-place.js";
 import type { Loop, Task } from "./private-types.js";
 
 type Kind = "task" | "graph";
@@ -20,7 +21,8 @@ type Identity = [
   names: string[],
   /**
    * Of its arguments, and of the same with names in place of its caller's state. If they hold an error
-   * that has fields of its own, also of both without those, as a resume may load it.
+   * that has fields of its own, also of both without those, as a resume may load it. If they hold
+   * messages of the state, also of the arguments with those ids in place of their ranks.
    */
   digests: string[],
   /** How many equal calls its attempt had made before it, and how many of the same function. */
@@ -32,7 +34,11 @@ type Identity = [
   branch?: string | null,
   /** If it differs in that way from the equal call before it: whether each of the two was awaited. */
   wereAwaited?: [boolean, boolean] | null,
-  task?: string,
+  task?: string | null,
+  /** A digest of each field that it was given by name, and that had changed in place. */
+  edits?: Record<string, string>,
+  /** No call and no earlier attempt can have made those. */
+  areEditsOwn?: boolean,
 ];
 
 // No earlier release has used a slot from here on.
@@ -94,7 +100,7 @@ export class Calls {
   readonly #at: [string, string];
   readonly #byDigest = new Map<string, Slot[]>();
   /** Those that earlier runs have saved, by their tasks' ids. */
-  readonly #results = new Map<string | undefined, [unknown]>();
+  readonly #results = new Map<string | null | undefined, [unknown]>();
   /** Those of earlier runs that no call of this run has taken. It is read at the first call. */
   #unclaimed: Set<Slot> | undefined;
   #counts = new Map<string, number>();
@@ -136,13 +142,24 @@ export class Calls {
     );
     const [{ func }, hidden] = [callee, [callee.func]];
     hidden.push(digestOf(callee.settings, hidden));
-    const [forms, { rankOf }] = [[args, given.named(args)], given];
-    const digestsOf = (hasErrorFields: boolean): string[] =>
-      forms.map(
-        (all) => `${digestOf(all.map((it) => digestOf(it, hidden, { rankOf, hasErrorFields })))}`,
-      );
-    const exact = digestsOf(true);
-    const digests = [...new Set([...digestsOf(false), ...exact])];
+    const [[named, edits], areOwn] = [given.named(args), !given.hasBeenUsed];
+    given.hasBeenUsed = true;
+    const digest = (
+      all: unknown[],
+      hasErrorFields: boolean,
+      rankOf: Given["idOf"] = given.rankOf,
+    ) => `${digestOf(all.map((it) => digestOf(it, hidden, { rankOf, hasErrorFields })))}`;
+    const [plain, byNames, byIds] = [
+      digest(args, true),
+      digest(named, true),
+      digest(args, true, given.idOf),
+    ];
+    const digests = [
+      ...new Set([digest(args, false), digest(named, false), plain, byNames, byIds]),
+    ];
+    const has = (it: Slot, digest: string): boolean => it.identity[1].includes(digest);
+    // A message can inherit the rank of one that is removed, so a match by ids comes first.
+    const hasIds = (it: Slot): number => Number(byIds !== plain && has(it, byIds));
     const isLate = Boolean(scope?.isParallel() && scope.hasNewAnswer);
     const position = this.#count(kind, isLate) + (isLate ? UNUSED_SLOTS : 0);
     const namesakes = this.#count(kind, names);
@@ -167,12 +184,14 @@ export class Calls {
       .filter(
         (it) =>
           it.identity[2] === twins &&
-          it.identity[1].some((digest) => exact.includes(digest)) &&
+          (has(it, plain) ||
+            has(it, byIds) ||
+            (has(it, byNames) && this.#hasSameEdits(it, edits))) &&
           !it.isBusy &&
           !this.#ofAttempt.has(it) &&
           (this.#loop.skipDoneTasks || !it.takers),
       )
-      .sort((a, b) => isSame(b) - isSame(a) || b.number - a.number)[0];
+      .sort((a, b) => isSame(b) - isSame(a) || hasIds(b) - hasIds(a) || b.number - a.number)[0];
     if (!slot && this.#loop.skipDoneTasks) {
       // That may be this call, with an argument such as the time, or it may be another.
       slot = [...this.#unclaimed].findLast((it) => isNamesake(it) && it.identity[3] === namesakes);
@@ -188,7 +207,18 @@ export class Calls {
     while (!slot && this.slots.has(`${kind}:${free}`)) free++;
     const origin = isShared ? null : branch;
     const { isAmbiguous, wereAwaited } = doubts;
-    const identity: Identity = [names, digests, twins, namesakes, isAmbiguous, origin, wereAwaited];
+    const identity: Identity = [
+      names,
+      digests,
+      twins,
+      namesakes,
+      isAmbiguous,
+      origin,
+      wereAwaited,
+      null,
+      edits,
+      areOwn,
+    ];
     slot ??= this.#add(kind, free, identity, false);
     this.#unclaimed.delete(slot);
     const byOrderIn = isReused || isLate || !this.#loop.skipDoneTasks ? undefined : scope;
@@ -196,6 +226,21 @@ export class Calls {
     this.refuseIfMixed();
     if (kind !== "task") this.carried.push(slot);
     return Object.assign(slot, { isBusy: true, takers: slot.takers + 1 });
+  }
+
+  /**
+   * A name stands for the state as it was given, so its node must have changed that alike.
+   *
+   * A resume lacks the edits of the calls and the neighbours that have finished. A retry has those that
+   * its earlier attempts made after the call, so there nothing can be compared.
+   */
+  #hasSameEdits(slot: Slot, edits: Record<string, string>): boolean {
+    if (!this.#unclaimed?.has(slot)) return true;
+    const [saved = {}, areOwn] = [slot.identity[8], slot.identity[9]];
+    const mayLackSome =
+      !areOwn || this.#loop.checkpointPendingWrites.some(([key]) => key.startsWith(EDIT));
+    const names = Object.keys(mayLackSome ? edits : { ...saved, ...edits });
+    return names.every((it) => edits[it] === saved[it]);
   }
 
   /** An earlier release did not say whose call a result was, and parallel tools race. */

@@ -9,7 +9,7 @@ const OF_ANY_ERROR = ["name", "message", "stack", "pregelTaskId"];
 
 export interface Details {
   /** Gives what stands for a message's id. */
-  rankOf?: ((id: unknown) => number) | undefined;
+  rankOf?: ((id: unknown) => unknown) | undefined;
   /** An error's own fields count, though it loses them when it is saved and loaded. */
   hasErrorFields?: boolean;
 }

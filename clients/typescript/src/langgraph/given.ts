@@ -4,6 +4,8 @@ import { digestOf, isMessage } from "./digests.js";
 import { areSameParts, partsOf } from "./parts.js";
 
 export class Given {
+  /** A call or an earlier attempt has had it, and may have edited it. */
+  hasBeenUsed = false;
   readonly #value: unknown;
   readonly #outer: Given | undefined;
   readonly #parts: Map<string, unknown[]>;
@@ -17,21 +19,22 @@ export class Given {
 
   /**
    * A `Command` may change the state between two runs, and a call that is given it is still the same.
-   * So a name stands for the state, or for a field of it. What the task itself has changed is data.
+   * So this gives the arguments with a name in place of the state, or of a field of it. It also gives
+   * a digest of each such field that has since been set, removed or edited in place.
    */
-  named(args: unknown[]): unknown[] {
-    const fields = fieldsOf(this.#value);
-    const isKept = ([name, it]: [string, unknown]): boolean =>
-      areSameParts(partsOf(it), this.#parts.get(name) ?? []);
-    return args.map((it) => {
-      if (Object(it) !== it) return it;
-      if (it !== this.#value) {
-        return fields.find((field) => field[1] === it && isKept(field))?.slice(0, 1) ?? it;
-      }
-      const names = new Set(fields.map(([name]) => name));
-      const removed = [...this.#parts.keys()].filter((name) => !names.has(name));
-      return ["", Object.fromEntries(fields.filter((field) => !isKept(field))), removed];
-    });
+  named(args: unknown[]): [named: unknown[], edits: Record<string, string>] {
+    const now = new Map(fieldsOf(this.#value));
+    const parts = [["", this.#value], ...now];
+    const names = args.map((it) =>
+      Object(it) === it ? parts.find(([, part]) => part === it)?.slice(0, 1) : undefined,
+    );
+    const isEdited = (name: string): boolean =>
+      names.some((it) => it?.[0] === "" || it?.[0] === name) &&
+      !(now.has(name) && areSameParts(partsOf(now.get(name)), this.#parts.get(name) ?? []));
+    const edits = [...new Set([...now.keys(), ...this.#parts.keys()])]
+      .filter(isEdited)
+      .map((name) => [name, `${digestOf(now.get(name), [], { rankOf: this.rankOf })}`]);
+    return [args.map((it, at) => names[at] ?? it), Object.fromEntries(edits)];
   }
 
   /**
@@ -44,6 +47,12 @@ export class Given {
     if (typeof id !== "string") return 0;
     this.#ranks ??= this.#rank();
     return this.#ranks.get(id) ?? 0;
+  };
+
+  /** Only if the message is here. Unlike its rank, that outlasts an equal one's removal. */
+  readonly idOf = (id: unknown): unknown => {
+    this.#ranks ??= this.#rank();
+    return this.#ranks.has(id) ? id : undefined;
   };
 
   #rank(): Map<unknown, number> {

@@ -368,6 +368,7 @@ class Guard {
         try {
           this.#tasksAtWork += Number(isCalledTask);
           attempt.stopIfGivenUp();
+          if (given) given.hasBeenUsed = true;
           given ??= new Given(input, outer?.given);
           const guarded = this.#guarded(task, attempt, given, config);
           return await asking(() => unhurried(attempt.watching(proc), input, guarded, signals));

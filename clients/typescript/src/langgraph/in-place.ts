@@ -24,7 +24,7 @@ import {
   type UpdateStep,
 } from "./private-types.js";
 
-const EDIT = "edit:";
+export const EDIT = "edit:";
 
 interface Edit {
   value: unknown;

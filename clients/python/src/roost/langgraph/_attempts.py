@@ -205,6 +205,7 @@ class GuardedProc:
         # A retry is given what the attempt before it has made of the input.
         if self.latest and self.latest.given.value is given:
             own = self.latest.given
+            own.has_been_used = True
         else:
             own = Given(given, self.outer.given if self.outer else None)
         attempt = Attempt(

@@ -21,6 +21,7 @@ from .._errors import Rejected
 from ._captures import captured_by
 from ._fingerprints import fingerprint, gist, is_same
 from ._given import Given
+from ._in_place import edits_in
 from ._rows import CALL, Rider
 
 Kind: TypeAlias = Literal["task", "graph"]
@@ -37,7 +38,8 @@ class Record(NamedTuple):
     """That of a function, or those of a subgraph's nodes. A new version may have other nodes."""
     digests: list[str]
     """Of its arguments, and of the same with names in place of its caller's state. If they hold an
-    error that has fields of its own, also of both without those, as a resume may load it."""
+    error that has fields of its own, also of both without those, as a resume may load it. If they
+    hold messages of the state, also of the arguments with those ids in place of their ranks."""
     twins: int
     """How many equal calls its attempt had made before it."""
     namesakes: int
@@ -48,6 +50,10 @@ class Record(NamedTuple):
     """It differs from an equal call of a parallel branch only in what no record can hold."""
     origin: str = ""
     """A digest of its tool's input and, in a parallel branch, of what its function has captured."""
+    edits: Mapping[str, str] = {}
+    """A digest of each field that it was given by name, and that had changed in place."""
+    are_edits_own: bool = False
+    """No call and no earlier attempt can have made them."""
     task: str = ""
 
 
@@ -136,12 +142,13 @@ class Calls:
         kind, names, scoped = call.kind, call.names, [call.arguments, call.position]
         objects: list[object] = []
         of = functools.partial(gist, scoped, unsaved=self._unsaved, rank_of=given.rank_of)
-        named = functools.partial(of, given.value, changed=given.changed())
-        digest = of(note_object=objects.append)
-        digests = exact = sorted({digest, named()})
+        digest, used = of(note_object=objects.append), set[str]()
+        exact = loose = digest, of(given.value, note_name=used.add)
         if (detailed := of(has_error_fields=True)) != digest:
-            exact = [detailed, named(has_error_fields=True)]
-            digests = sorted({*digests, *exact})
+            exact = detailed, of(given.value, has_error_fields=True)
+        by_ids = of(has_error_fields=True, rank_of=given.id_of)
+        digests, edits = sorted({*loose, *exact, by_ids}), given.edits(used)
+        are_own, given.has_been_used = not given.has_been_used, True
         settings = gist(call.callee, note_object=objects.append)
         objects = [part for it in objects for part in captured_by(it, set())]
         with self._lock:
@@ -152,10 +159,20 @@ class Calls:
             hidden, equals = (settings, *map(id, objects)), tally.equals[digest, *names]
             equals[hidden, call.branch] = objects
             is_ambiguous = any(it != hidden and branch != call.branch for it, branch in equals)
-            record = Record(names, digests, twins, namesakes, call.tool, is_ambiguous, call.origin)
+            record = Record(
+                names,
+                digests,
+                twins,
+                namesakes,
+                call.tool,
+                is_ambiguous,
+                call.origin,
+                edits,
+                are_own,
+            )
             if self._is_order_unknown(tally, record) and not self._may_swap(record):
                 raise _in_doubt(names[0], "parallel branches gave it the same arguments")
-            slot = self._match(tally, kind, record, exact)
+            slot = self._match(tally, kind, record, *exact, by_ids)
             slot = slot or self._rival(kind, record, call.arguments)
             free = ((kind, it) for it in itertools.count(position))
             slot = slot or next(it for it in free if it not in self._records)
@@ -200,16 +217,34 @@ class Calls:
         for digest in record.digests:
             self._by_digest[digest, record.twins].add(slot)
 
-    def _match(self, tally: Tally, kind: Kind, call: Record, digests: list[str]) -> Slot | None:
-        """A retry leaves a call that is still running behind, so the highest slot is the one."""
+    def _match(
+        self, tally: Tally, kind: Kind, call: Record, plain: str, named: str, by_ids: str
+    ) -> Slot | None:
+        """A retry leaves a call that is still running behind, so the highest slot is the one.
+
+        But a match by ids comes first, since a message can inherit the rank of one that is removed.
+        """
         found = [
-            (self._records[slot].names == call.names, slot)
-            for digest in digests
+            (self._records[slot].names == call.names, digest == by_ids != plain, slot)
+            for digest in (plain, named, by_ids)
             for slot in self._by_digest[digest, call.twins]
             if slot not in tally.slots and slot not in self.running
             if slot[0] == kind and _is_namesake(self._records[slot], call)
+            if digest in (plain, by_ids) or self._has_same_edits(slot, call)
         ]
-        return max(found)[1] if found else None
+        return max(found)[-1] if found else None
+
+    def _has_same_edits(self, slot: Slot, call: Record) -> bool:
+        """A name stands for the state as it was given, so its node must have changed that alike.
+
+        A resume lacks the edits of the calls and the neighbours that have finished. A retry has
+        those that its earlier attempts made after the call, so there nothing can be compared.
+        """
+        if (saved := self._unclaimed.get(slot)) is None:
+            return True
+        if saved.are_edits_own and not any(map(edits_in, self._stored.values())):
+            return call.edits == saved.edits
+        return call.edits.items() <= saved.edits.items()
 
     def _rival(self, kind: Kind, call: Record, arguments: Any) -> Slot | None:
         """What an earlier run called here, with other arguments, and this one has not asked for.

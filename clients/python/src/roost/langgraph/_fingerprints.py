@@ -32,7 +32,6 @@ _GENERATED_ID = re.compile(rb"lc_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _SETS = [["builtins", "set"], ["builtins", "frozenset"]]
 # The fields of a message that differ each time that it is made. Its tool calls count by their data.
 _INCIDENTAL = ("id", "response_metadata", "usage_metadata", "tool_calls")
-_WHOLE = ""
 _SCALARS = (
     str,
     bytes,
@@ -80,8 +79,8 @@ def gist(
     unsaved: Mapping[str, object] | None = None,
     note_object: Callable[[object], None] = lambda _: None,
     *,
-    changed: Collection[Any] = (),
-    rank_of: Callable[[str | None], int] = lambda _: 0,
+    note_name: Callable[[str], object] = lambda _: None,
+    rank_of: Callable[[str | None], object] = lambda _: 0,
     has_error_fields: bool = False,
 ) -> str:
     """A digest of the data in a call's arguments, which being saved and loaded does not change.
@@ -90,14 +89,11 @@ def gist(
     has only a name for `state` and for its collections, which a `Command` may since update. Of what
     is not data, such as a client, it has only the class, and gives the rest to `note_object`.
 
-    A name stands only for what the node was given, so the fields that it has `changed` count as
-    data. A message's rank stands for its id. Only with `has_error_fields` do an error's own fields
-    count, and such a digest does change when the error is saved and loaded.
+    Each name that it uses goes to `note_name`, and that of `state` is empty. A message's rank
+    stands for its id. Only with `has_error_fields` do an error's own fields count, and such a
+    digest does change when the error is saved and loaded.
     """
-    fields = fields_of(state)
-    names = {id(it): str(name) for name, it in fields.items() if name not in changed}
-    if _WHOLE not in changed:
-        names[id(state)] = ""
+    names = {id(it): str(name) for name, it in [*fields_of(state).items(), ("", state)]}
 
     def is_unsaved(key: Any, value: object) -> bool:
         own = (unsaved or {}).get(key, is_unsaved)
@@ -115,9 +111,8 @@ def gist(
         if isinstance(it, BaseException):
             details = _own_fields(it) if has_error_fields else []
             return (repr(it), details) if details else repr(it)
-        if it is state and id(it) in names and changed and id(it) not in around:
-            edits = {key: [fields[key]] if key in fields else [] for key in changed}
-            return "", data(edits, (*around, id(it)))
+        if id(it) in names:
+            note_name(names[id(it)])
         if id(it) in names or id(it) in around:
             return names.get(id(it)), around.count(id(it)) and around.index(id(it))
         if _is_nodes_own(it):
@@ -162,7 +157,7 @@ def gist(
 
 def fields_of(state: object) -> dict[Any, Any]:
     """A state that has no fields, such as a list, is its own only one."""
-    return state if isinstance(state, dict) else getattr(state, "__dict__", {_WHOLE: state})
+    return state if isinstance(state, dict) else getattr(state, "__dict__", {"": state})
 
 
 def _own_fields(error: BaseException) -> list[tuple[str, Any]]:

@@ -2,7 +2,7 @@
 
 import functools
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 from langchain_core.messages import BaseMessage
@@ -15,13 +15,22 @@ class Given:
     def __init__(self, value: Any, outer: "Given | None") -> None:
         """`outer` is that of the task which has called this one, or its graph."""
         self.value, self._outer = value, outer
+        self.has_been_used = False
+        """A call or an earlier attempt has had it, and may have edited it."""
         self._parts = {name: Parts(it) for name, it in fields_of(value).items()}
 
-    def changed(self) -> set[Any]:
-        """The fields that have since been set, removed or edited in place."""
+    def edits(self, names: Collection[str]) -> dict[str, str]:
+        """A digest of each named field that has since been set, removed or edited in place.
+
+        The empty name stands for all of them.
+        """
         now, then = fields_of(self.value).copy(), self._parts
-        kept = (name for name, it in now.items() if name in then and Parts(it) == then[name])
-        return (now.keys() | then.keys()).difference(kept)
+        return {
+            str(name): gist([now[name]] if name in now else [], rank_of=self.rank_of)
+            for name in now.keys() | then.keys()
+            if "" in names or str(name) in names
+            if name not in now or name not in then or Parts(now[name]) != then[name]
+        }
 
     def rank_of(self, message_id: str | None) -> int:
         """How many messages that differ from this one only in their ids come before it here.
@@ -30,6 +39,10 @@ class Given:
         or an unsaved subgraph makes has a new one in each run. Any other message has the rank 0.
         """
         return self._ranks.get(message_id, 0) if message_id else 0
+
+    def id_of(self, message_id: str | None) -> str | None:
+        """Only if the message is here. Unlike its rank, that outlasts an equal one's removal."""
+        return message_id if message_id and message_id in self._ranks else None
 
     @functools.cached_property
     def _ranks(self) -> dict[str, int]:
