@@ -156,3 +156,39 @@ def test_a_copy_passes_no_subgraphs_breakpoint_but_goes_on_beyond_it(
     [asked] = graph.invoke({"log": []}, config)["__interrupt__"]
     answer: Any = Command(resume={asked.id: "yes"})
     assert [send(it) for it in (answer, answer, answer, None, answer)] == [0, 0, 0, 1, 2]
+
+
+@pytest.mark.parametrize("edit_after", [None, 0, 1])
+def test_an_answer_that_comes_again_with_a_correction_counts_once_too(
+    client: roost.Client, name: str, edit_after: int | None
+) -> None:
+    def pay(_: Any) -> Any:
+        if click < 2:
+            raise ConnectionError
+        return {"log": [interrupt("pay?")]}
+
+    graph = chain(lambda _: interrupt("quote?") and None, pay).compile(RoostSaver(client))
+    graph.invoke({"log": []}, config := thread(name))
+    for click in range(3):
+        with contextlib.suppress(ConnectionError):
+            graph.invoke(Command(resume="yes", update={"log": ["note"]} if click else None), config)
+        if click == edit_after:
+            graph.update_state(config, {"log": []}, "node0")
+    state = graph.get_state(config)
+    assert (state.values["log"], [it.value for it in state.interrupts]) == (["note"], ["pay?"])
+
+
+def test_a_copy_that_a_prune_has_made_unknown_brings_no_update_after_an_edit(
+    client: roost.Client, name: str
+) -> None:
+    saver, config = RoostSaver(client), thread(name)
+    builder = chain(lambda _: interrupt("quote?") and None, lambda _: None)
+    graph = builder.compile(saver, interrupt_before=["node1"])
+    [asked] = graph.invoke({"log": []}, config)["__interrupt__"]
+    answer: Any = Command(resume={asked.id: "yes"}, update={"log": ["note"]})
+    graph.invoke(answer, config)
+    graph.update_state(config, {"log": ["edit"]}, "node0")
+    saver.prune([name])
+    with pytest.raises(roost.Conflict, match="THREAD_CHANGED"):
+        graph.invoke(answer, config)
+    assert graph.get_state(config).values["log"] == ["note", "edit"]

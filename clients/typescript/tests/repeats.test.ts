@@ -64,6 +64,24 @@ test.for(["edit", "edit edit", "edit run"])("nor does it after this: %s", async 
   });
 });
 
+test("nor does one that came again with a correction before the edit", async () => {
+  let outages = 2;
+  const next = () => {
+    if (outages-- > 0) throw new Error("down");
+    return { log: [interrupt<string, string>("And this?")] };
+  };
+  const [graph, thread] = [askThen(next).compile({ checkpointer }), newThread()];
+  const corrected = () => graph.invoke(new Command({ resume: "yes", update }), thread);
+  await graph.invoke({}, thread);
+  await expect(graph.invoke(new Command({ resume: "yes" }), thread)).rejects.toThrow("down");
+  await expect(corrected()).rejects.toThrow("down");
+  await graph.updateState(thread, { log: [] }, "think");
+  expect(await corrected()).toMatchObject({
+    log: ["yes", "note"],
+    __interrupt__: [{ value: "And this?" }],
+  });
+});
+
 test("but at a breakpoint the same plain answer is a new one", async () => {
   const next = () => ({ log: [interrupt<string, string>("And this?")] });
   const [graph, thread] = [

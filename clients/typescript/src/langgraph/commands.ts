@@ -153,7 +153,8 @@ export class Commands {
       const writes = step.pendingWrites ?? [];
       const rows = [...rowsOf(writes).values()];
       // An edit of a step that has asked, paused or had an answer makes the next answer a new one.
-      if (isBegunAgain && (rows.length > 0 || openQuestions(writes, []).length > 0)) return;
+      if (isBegunAgain && (!rows.every(isCorrection) || openQuestions(writes, []).length > 0))
+        return;
       isBegunAgain &&= isEdit(step.metadata);
       const last = rows.findLast((it) => answersOf(it).length > 0);
       if (last) return last;
@@ -417,6 +418,11 @@ function emptyRow(): Row {
     ...{ questions: [], answers: {}, plain: [], reach: null },
     ...{ update: [], nodes: null, left: null, over: false },
   };
+}
+
+/** Whether it has only repeated an earlier step's plain answer, with a new update. */
+function isCorrection({ plain, answers, reach, over }: Row): boolean {
+  return plain.length > 0 && Object.keys(answers).length === 0 && !reach && !over;
 }
 
 function answersOf({ plain, answers }: Row): unknown[] {

@@ -110,6 +110,8 @@ class Commands:
             return Row(plain=[answer], reach="next")
         # If its run has gone on to this step and not paused here, it is sent again after a fault.
         before = None if self.rows or (past.last and past.last.over) else past.last
+        if self.rows and all(it.is_correction for it in self.rows.values()):
+            before = self.rows[max(self.rows)]
         last = self._last_answer() or before
         if last and any(is_same(answer, it) for it in [*last.plain, *last.answers.values()]):
             return Row(last.questions, plain=[answer])
@@ -147,11 +149,12 @@ class Commands:
             return fingerprint([channels[it].get() for it in added if channels[it].is_available()])
 
         is_late = bool(row.questions) and loop._pending_interrupts().isdisjoint(row.questions)
+        asks_again = was_edited(loop) and past.asked
         is_known = earlier.has_marked(loop, revision.pending, past.marks, writes, named)
         self.has_new_update = not (is_known or self._is_repeat(row, answer, past))
         if not self.has_new_update:
             writes = [] if is_late else whole
-        elif is_late and len(row.answers) == len(row.questions) and not was_edited(loop):
+        elif is_late and len(row.answers) == len(row.questions) and not asks_again:
             message = "the thread no longer has this question, so the update is not applied either"
             raise Conflict("THREAD_CHANGED", message)
         elif added and answer is not None and (twin := self._twin_before_edit(row, past)):

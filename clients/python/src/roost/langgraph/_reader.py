@@ -163,7 +163,8 @@ class Reader:
                 past.marks.append(str(self._unpack(*packed)))
             elif task:
                 row = CommandRow(**self._unpack(*packed))
-                if not (past.edited or past.finished or past.asked or sources <= _EDITS):
+                is_begun_again = sources <= _EDITS and not row.is_correction
+                if not (past.edited or past.finished or past.asked or is_begun_again):
                     past.last = None if "input" in sources else row
                 (past.edited if sources <= _EDITS else past.finished).append(row)
         return past

@@ -62,6 +62,11 @@ class Row:
     over: bool = False
     """A run has since stopped in this step with no error, as at a breakpoint."""
 
+    @property
+    def is_correction(self) -> bool:
+        """Whether it has only repeated an earlier step's plain answer, with a new update."""
+        return bool(self.plain) and not (self.answers or self.reach or self.over)
+
 
 def rows_in(writes: Iterable[PendingWrite]) -> dict[int, Row]:
     found = ((key.removeprefix(COMMAND), it) for key, _, it in writes if key.startswith(COMMAND))
