@@ -18,6 +18,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [bad_copy_called_damage](bad_copy_called_damage.md) | wrong answer | One bad copy in a cache made a sound object look damaged (fixed; open for a cache that ignores both what a request tells it and the query of its URL) (fixed in part) |
 | [binding_takes_the_turn](binding_takes_the_turn.md) | broken promise (D3, D16) | A TEMP table or a failed pragma ended another stream's transaction (fixed for the writer's turn; open for a request that is refused after it has begun to run) (fixed in part) |
 | [call_changed_outlasts_edit](call_changed_outlasts_edit.md) | needless refusal | `CALL_CHANGED` in a subgraph that remembers outlasts the edit that its message advises |
+| [changed_state_gets_old_result](changed_state_gets_old_result.md) | wrong answer | A task that was given a state which was changed in place got the result for another change (fixed in part) |
 | [cold_pages_hold_the_turn](cold_pages_hold_the_turn.md) | hang | Scattered updates of a cold database never ended, and stopped its other writes (fixed in part) |
 | [cold_start_late](cold_start_late.md) | broken promise (P5) | After a restart of every node, databases with layers are late |
 | [commit_again_no_reply](commit_again_no_reply.md) | wrong answer | A repeated `COMMIT` was told that its transaction was lost |
@@ -138,6 +139,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [too_many_small](too_many_small.md) | hang | A node with too many active databases collapsed while its peers had room (fixed in part) |
 | [tool_runs_twice](tool_runs_twice.md) | wrong answer | A worker that resumes runs the node that another is still in (fixed for a living worker) |
 | [transaction_waits_25_s_for_frozen_node](transaction_waits_25_s_for_frozen_node.md) | broken promise (P5) | A transaction takes 25 s to leave a frozen node |
+| [trim_changes_equal_message](trim_changes_equal_message.md) | needless refusal | Removing one of two equal messages changes the other (fixed in part) |
 | [txid_wrong_in_a_deploy](txid_wrong_in_a_deploy.md) | wrong answer | A repeat bore a later txid than its commit's (fixed in part) |
 | [uncounted_sql_holds_a_thread](uncounted_sql_holds_a_thread.md) | broken promise (D29) | Work inside one of SQLite's instructions cannot be stopped |
 | [unexplained_stalls](unexplained_stalls.md) | hang | Three runs stalled for no known reason |
@@ -211,7 +213,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [cancelled_subgraph_refuses_next_turn](cancelled_subgraph_refuses_next_turn.md) | needless refusal | A subgraph saved after its cancelled run, and the next turn got `Conflict` |
 | [cancelled_task_fails_its_save](cancelled_task_fails_its_save.md) | wrong error | A run that timed out raised `RuntimeError` in place of `TimeoutError` |
 | [cancelled_transaction_stays_open](cancelled_transaction_stays_open.md) | broken promise (D91) | A block could leave its transaction open on the node |
-| [changed_state_gets_old_result](changed_state_gets_old_result.md) | wrong answer | A task that was given a state which was changed in place got the result for another change |
 | [changes_in_trigger](changes_in_trigger.md) | wrong answer | Changes() in a trigger gave the count of an earlier request or another stream |
 | [check_all_spreads_damage](check_all_spreads_damage.md) | lost data | `backup --check-all` destroyed the only sound copy of a part |
 | [check_holds_too_much](check_holds_too_much.md) | wrong answer | An import held at once what SQL had needed only one at a time, and ran out of memory |
@@ -251,6 +252,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [copied_thread_takes_no_turn](copied_thread_takes_no_turn.md) | wrong answer | A copied thread raised `Conflict` for good |
 | [copy_passes_subgraphs_breakpoint](copy_passes_subgraphs_breakpoint.md) | wrong answer | The copy of an answer passed a subgraph's breakpoint |
 | [copy_to_a_read_thread](copy_to_a_read_thread.md) | refusal | `copy_thread` refused a target that had only been read |
+| [corrected_answer_counts_twice](corrected_answer_counts_twice.md) | wrong answer | An answer that came again with a correction counted twice |
 | [cut_off_node_ignores_settings](cut_off_node_ignores_settings.md) | security | A keyless node that was cut off from the bucket kept the fleet open |
 | [cut_off_node_locks_out_fleet](cut_off_node_locks_out_fleet.md) | hang (P5) | A node that is cut off takes the fleet while the others are down, and keeps them out |
 | [cut_off_sealer_keeps_node_out](cut_off_sealer_keeps_node_out.md) | hang (P5) | A healed node stays out while its sealer is cut off, though it reaches a majority |
@@ -522,6 +524,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [operators_outgrow_the_node](operators_outgrow_the_node.md) | crash, security | Thousands of an admin token's requests took a node to four times its `--memory-mb` |
 | [orphan_subgraph_takes_approval](orphan_subgraph_takes_approval.md) | wrong answer | A dead run's subgraph took the approval of an earlier question |
 | [other_threads_graph_outlives_lease](other_threads_graph_outlives_lease.md) | broken promise | A replaced worker went on with a sub-agent that had another thread |
+| [others_edit_refuses_answer](others_edit_refuses_answer.md) | needless refusal | An edit in place by a task or a neighbour refused every answer |
 | [overtaken_interrupt](overtaken_interrupt.md) | lost data | A LangGraph run that ended in an interrupt was acknowledged though another had overtaken it |
 | [overtaken_subgraph_takes_approval](overtaken_subgraph_takes_approval.md) | lost data | A refused run's subgraph took another run's approval |
 | [overtaken_tasks_go_on](overtaken_tasks_go_on.md) | broken promise (N66) | An overtaken run went on starting tasks |
@@ -543,6 +546,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [proxy_repeat_refused](proxy_repeat_refused.md) | wrong answer | Behind a proxy that retries, our clients said "nothing was applied" of a write that was |
 | [proxy_taken_for_a_node](proxy_taken_for_a_node.md) | lost data, wrong answer | Our clients believed answers that a proxy had made up or cut short |
 | [prune_after_restore](prune_after_restore.md) | lost data | A prune emptied a LangGraph thread that had just been restored |
+| [prune_at_breakpoint_forgets_command](prune_at_breakpoint_forgets_command.md) | wrong answer | After an edit at a breakpoint and a prune, a copy stored its update again |
 | [prune_called_unexecuted](prune_called_unexecuted.md) | wrong answer | `prune` said that nothing applied after it had pruned some threads |
 | [prune_forgets_answers](prune_forgets_answers.md) | wrong answer | A prune dropped what tells a late `Command` from a new one |
 | [prune_wipes_a_subgraph](prune_wipes_a_subgraph.md) | lost data | After a prune, going on from the latest checkpoint by its id wiped a subgraph's memory |
@@ -605,6 +609,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [restored_quota_counts_ghosts](restored_quota_counts_ghosts.md) | broken promise | A restored tenant was refused for databases that it did not have |
 | [resumed_job_flags_the_middle](resumed_job_flags_the_middle.md) | wrong answer | After several resumptions, a rerun of a job was skipped and exited 0 |
 | [resumed_job_keeps_flags](resumed_job_keeps_flags.md) | wrong answer | The run after a resumed job was skipped, and exited 0 |
+| [retry_repeats_task_after_edit](retry_repeats_task_after_edit.md) | wrong answer | A retry ran a finished task again if its node had edited the state since |
 | [retry_shifts_task_results](retry_shifts_task_results.md) | wrong answer | After a node's retry, a later call of a task gets an earlier call's result |
 | [returning_rollback_autocommits](returning_rollback_autocommits.md) | wrong answer | After a `RETURNING` statement had rolled back, Python's later writes committed at once |
 | [returning_uses_up_off](returning_uses_up_off.md) | lost data | A cascade ran after an `OFF`, with npm's `libsql` |
@@ -723,6 +728,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [tenants_share_keys](tenants_share_keys.md) | lost data | Two tenants of one database shared idempotency keys |
 | [text_in_overflow](text_in_overflow.md) | hang | A large commit hung for ever if one of its objects began with text and a reply was lost |
 | [thawed_node_old_keys](thawed_node_old_keys.md) | security | A node that was paused across a rotation accepted the removed key |
+| [threads_statement_leaves_transaction](threads_statement_leaves_transaction.md) | wrong answer | A second thread's statement could commit by itself |
 | [three_nodes_all_cut](three_nodes_all_cut.md) | hang | Three nodes that were all cut from each other stayed ready, and each served only its own databases |
 | [time_after_upgrade](time_after_upgrade.md) | wrong answer | Just after an upgrade, a time could name a later state |
 | [time_is_inexact](time_is_inexact.md) | wrong answer | A commit's stamp can be wrong by seconds |
