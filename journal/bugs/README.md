@@ -45,6 +45,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [foreign_keys_off](foreign_keys_off.md) | lost data | A rebuild of a table deleted every child row, after a pragma that had been forgotten (fixed, but for the two cases that one rule names. The sections before the last fix describe mechanisms that have been removed) (fixed in part) |
 | [fork_guest_reads_deleted_words](fork_guest_reads_deleted_words.md) | leak | A fork's guest could read words that were deleted before the fork (fixed, unless SQLite cannot merge the index) (fixed in part) |
 | [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
+| [full_disk_export_needs_more](full_disk_export_needs_more.md) | needless refusal | With a full disk, an export with a search index needs more memory than it did |
 | [full_disk_refuses_restore](full_disk_refuses_restore.md) | broken promise (D43, D113) | With a full disk, a small node refuses an earlier state that it wrote itself |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
@@ -83,6 +84,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [none_answer_hides_question](none_answer_hides_question.md) | wrong answer | An answer of `None` was dropped, and hid its question |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
 | [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed in format 5, but for a remnant) |
+| [on_after_a_late_read_ignored](on_after_a_late_read_ignored.md) | wrong answer | An `ON` that was meant is taken for one that only puts the default back |
 | [only_question_needs_its_id](only_question_needs_its_id.md) | needless refusal | In Python, a plain answer to the only open question is refused if a neighbour was answered and failed |
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) (fixed in part) |

@@ -13,3 +13,5 @@ A rebuild gives the same layout. `export --bucket` cannot yet tell that there ar
 **Meanwhile.** The manual's steps import the file before they delete anything. Raise the quota, or run `'optimize'` before the export.
 
 **Test.** `a_merged_index_takes_no_more_pages_than_its_parts`, in the engine's `export.rs`, is expected to fail.
+
+**Forks too.** A tester built an FTS4 index whose fork is 11% larger than its source. `aa27ec44` won that back from the slack of other tables, by its `VACUUM`. `tests/repro/fts4_fork_outgrows_quota.py` is expected to fail.
