@@ -154,9 +154,13 @@ def a_backup_can_be_served(r: Record) -> Cases:
 
 
 def no_node_ends_and_the_buckets_verify(r: Record) -> Cases:
-    """Beside running nodes, `verify` may leave what keeps changing unchecked. With none, it must check everything."""
-    yield from ((e["exit"] == 0 or e["is_running"] and e["exit"] == 1 and "UNCHECKED" in e["output"], e) for e in r.kinds["verify"])
+    """Beside running nodes, `verify` may leave what keeps changing unchecked."""
+    yield from ((e["exit"] == 0 or e["exit"] == 1 and "UNCHECKED" in e["output"], e) for e in r.kinds["verify"])
     yield from ((not e["by_itself"] and e["peak_mb"] <= e["limit_mb"], e) for e in r.kinds["process"])
+
+
+def with_no_node_all_is_verified(r: Record) -> Cases:
+    yield from ((e["exit"] == 0, e) for e in r.kinds["verify"] if not e["is_running"])
 
 
 def stale(r: Record, exports: list[dict]) -> tuple[dict, dict]:
@@ -183,7 +187,8 @@ CHECKS: dict[Callable[[Record], Cases], Callable[[Record], tuple[dict, dict]]] =
     the_deleted_and_the_refused_are_absent: lambda r: (r.kinds["absent"][0], {"status": 200}),
     the_deleted_leave_the_bucket: lambda r: (r.kinds["emptied"][0], {"left": ["a layer"]}),
     a_backup_can_be_served: lambda r: short_of_a_row(r.done("from_backup")[0]),
-    no_node_ends_and_the_buckets_verify: lambda r: (r.kinds["verify"][-1], {"exit": 1, "output": "UNCHECKED"}),
+    no_node_ends_and_the_buckets_verify: lambda r: (r.kinds["verify"][0], {"exit": 7}),
+    with_no_node_all_is_verified: lambda r: (r.kinds["verify"][-1], {"exit": 1, "output": "UNCHECKED"}),
 }
 
 
