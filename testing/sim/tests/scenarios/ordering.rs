@@ -97,25 +97,25 @@ fn a_fork_waits_for_the_note_by_which_a_backup_finds_it() {
 /// The audit fails the run if a segment goes into a cell that the term's record lists as unwritten.
 #[test]
 fn a_young_log_waits_for_its_record_to_vouch_for_its_cells() {
-    play(1, Config { bucket_writes_per_s: 60.0, ..config() }, async |stage| {
+    play(1, Config { bucket_writes_per_s: 60.0, lease: seconds(300), ..config() }, async |stage| {
         stage.write(0, ROW).await;
         replace_the_node(&stage, || ()).await;
         stage.write(0, ROW).await;
         let stall = stage.bucket.inject(None, BucketFault::StallWritesUnder(layout::TERMS));
         stage.bucket.set_climate(Climate::steady(ROUND_TRIP / 20));
         let heal = async {
-            stage.sim.sleep(seconds(6)).await;
+            stage.sim.sleep(seconds(90)).await;
             drop(stall);
         };
         let write = async {
             let mut longest = Duration::ZERO;
-            for _ in 0..300 {
+            for _ in 0..500 {
                 longest = longest.max(stage.timed(stage.write(0, ROW)).await.1);
             }
             longest
         };
         let ((), longest) = join(heal, write).await;
-        assert!(longest > seconds(1), "the log never reached those cells: {longest:?}");
+        assert!(longest > seconds(10), "the log never reached those cells: {longest:?}");
     });
 }
 
