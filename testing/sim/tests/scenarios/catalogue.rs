@@ -194,6 +194,15 @@ fn a_wake_reads_a_head_and_a_block_of_each_run_in_the_round_trip_of_its_record()
             // Work in the background looks up names in other parts.
             let part = keys::catalogue_part(first_part());
             requests.retain(|it| it.verb == Verb::Get && it.key.starts_with(&part));
+            // A request that is a hair slower than usual is hedged by a copy, as its round trip ends.
+            let (began, all) = (requests[0].sent, requests.clone());
+            let is_a_hedge = |it: &BucketRequest| {
+                let is_its_first = |first: &BucketRequest| {
+                    first.sent == began && (&first.key, &first.range) == (&it.key, &it.range)
+                };
+                it.sent > began + ROUND_TRIP * 9 / 10 && all.iter().any(is_its_first)
+            };
+            requests.retain(|it| !is_a_hedge(it));
             assert!(matches!(requests.len(), 2..=3), "{requests:?}");
         }
     });

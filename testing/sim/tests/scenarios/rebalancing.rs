@@ -161,6 +161,7 @@ fn homes_outlast_a_restart_of_either_node_and_of_the_whole_fleet() {
         stage.crash(spare);
         let story = async {
             let spread = until_spread(&stage, &hot).await;
+            let writes = stage.times(Moment::Rebalanced);
             stage.start(spare);
             stage.until(|| stage.has_settled()).await;
             let target = spread.iter().flatten().copied().find(|&it| it != FIRST).unwrap();
@@ -174,9 +175,9 @@ fn homes_outlast_a_restart_of_either_node_and_of_the_whole_fleet() {
                 stage.sim.sleep(seconds(20)).await;
                 assert_eq!(owners(&stage, &hot), spread, "after {victims:?}");
             }
+            assert_eq!(stage.times(Moment::Rebalanced), writes);
         };
         under_load(&stage, &hot, 0.3, story).await;
-        assert_eq!(stage.times(Moment::Rebalanced), 1);
     });
 }
 

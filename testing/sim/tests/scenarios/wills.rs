@@ -198,6 +198,9 @@ fn if_its_copy_is_gone_too_the_next_heir_finds_them_in_the_log_and_refuses() {
         stage.start(Machine(0));
         stage.write(0, ROW).await;
         stage.crash(Machine(0));
+        // A write of the dead node's that is still on its way would undo the harm.
+        stage.sim.sleep(seconds(1)).await;
+        assert!(stage.audit.record(&name(0)).unwrap().is_inherited());
         stage.bucket.tamper(&key, |_| Some(older));
         stage.bucket.tamper(&stage.bucket.keys(layout::HEIRS)[0], REMOVE);
         let export = async |it: Inspector| it.state(&name(0)).await.map(drop);
