@@ -31,3 +31,24 @@ An existing scenario was kept if it passed without the bug and failed with it on
 
 **Wrong reasons.** Five bugs of the read lease also switch off the peers' confirmation, which would hide them. Scenarios of that confirmation therefore fail with each of them, and show nothing about the lease: see `read_leases.rs` for those that do.
 Two scenarios of a node that gives up its term had stopped testing its gate when witnessed reads became the default, since such a read waits for the bucket anyway. The one in `overlaps.rs` is now told with quick reads too.
+
+**Four sets of seeds were too few.** One entry missed its bug after the next change to the node. On twenty more sets, three others each missed once. Those four got other scenarios or a longer fault.
+The script now tries two more sets before it reports a miss, and says when it needed them.
+
+## Scenarios that rest on luck
+
+Any change to the node redraws every seed, so a scenario that fails with one seed in ten refuses unrelated work. `ROOST_TEST_REDRAW=N` tells every story with other seeds.
+The scenarios that take under 2 s were told with four other sets, and the slower ones, a fifth of all, with only one. So rarer flips remain, above all among the slow.
+
+| scenario | sets that failed | why | now |
+|---|---|---|---|
+| `wills::if_its_copy_is_gone_too_…` | 3 of 26 | The export was whole, where the story expects a refusal. A write of the dead node's had probably landed after the harm | It waits for such writes |
+| `rebalancing::homes_outlast_…` | 1 of 4 | The first spread took two writes | It demands that none follows the spread. `heavy_databases_…_by_one_write_…` counts the first |
+| `catalogue::a_wake_reads_a_head_…` | 1 of 4 | It counted the copies that hedge a request | It leaves out a copy that is sent as its round trip ends |
+| `cpu::an_overload_of_many_databases_…` | 2 of 5 | [The node misses the bound](bugs/neighbour_waits_in_overload.md) | Two tests |
+| `health::…_when_its_peers_die` | 5 of 16 | [The same](bugs/gave_up_then_peers_died.md) | Two tests |
+| `congestion::a_node_whose_link_is_full_…` | 1 of 5 | [The same](bugs/full_link_costs_the_term.md) | Two tests |
+| `failover::so_is_one_whose_route_adds_…` | 1 of 16 | [The same](bugs/silent_fleet_replaced_late.md) | Two tests |
+
+The last four keep their workloads and bounds. One test demands the bound of every seed, and is expected to fail. The other guards what has been gained: it goes on until three more seeds have kept the bound than missed it.
+That is weaker than three of three. It fails by chance about once in 300 redraws if one seed in eight misses, where three of three failed once in three.

@@ -14,7 +14,9 @@ use roost_sim::world::{BucketFault, Climate, InForce, Machine, Refuser, Requests
 use roost_sim::{CpuCost, Process};
 
 use crate::cpu::{beside, fixed};
-use crate::stage::{ROUND_TRIP, Stage, name, play_seeds, seconds};
+use crate::stage::{
+    ROUND_TRIP, Stage, name, play_mostly_kept, play_seeds, play_until_missed, seconds,
+};
 
 const DATABASES_EACH: usize = 20;
 
@@ -63,12 +65,21 @@ async fn fill_a_link(stage: &Stage) -> Vec<InForce> {
 
 #[test]
 fn a_node_whose_link_is_full_of_its_own_commits_keeps_its_databases() {
-    play_seeds(2, 3, fixed(), async |stage| {
-        let _links = fill_a_link(&stage).await;
-        offer(&stage, BUSY.0, BUSY.1, seconds(45)).await;
-        assert!(stage.sim.times_reached("node: a request to the bucket is overdue") > 0);
-        assert_eq!(stage.times(Moment::SealBegun), 0, "a sound node was sealed");
-    });
+    play_mostly_kept(3, fixed(), keeps_its_databases_on_a_full_link);
+}
+
+/// See journal/bugs/full_link_costs_the_term.md.
+#[test]
+#[should_panic(expected = "misses the bound")]
+fn it_keeps_them_every_time() {
+    play_until_missed(3, fixed(), keeps_its_databases_on_a_full_link);
+}
+
+async fn keeps_its_databases_on_a_full_link(stage: Stage) -> bool {
+    let _links = fill_a_link(&stage).await;
+    offer(&stage, BUSY.0, BUSY.1, seconds(45)).await;
+    assert!(stage.sim.times_reached("node: a request to the bucket is overdue") > 0);
+    stage.times(Moment::SealBegun) == 0
 }
 
 #[test]

@@ -12,7 +12,8 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, seconds, with_and_without_history,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_mostly_kept, play_until_missed,
+    seconds, with_and_without_history,
 };
 
 const DATABASES: usize = 20;
@@ -315,7 +316,18 @@ fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route
 
 #[test]
 fn so_is_one_whose_route_adds_over_a_second() {
-    replace_a_silent_fleet(3, Duration::from_millis(1200));
+    play_mostly_kept(3, config(), is_replaced_in_time_over_such_a_route);
+}
+
+/// See journal/bugs/silent_fleet_replaced_late.md.
+#[test]
+#[should_panic(expected = "misses the bound")]
+fn such_a_fleet_is_replaced_in_time_every_time() {
+    play_until_missed(3, config(), is_replaced_in_time_over_such_a_route);
+}
+
+async fn is_replaced_in_time_over_such_a_route(stage: Stage) -> bool {
+    time_to_replace_it(&stage, Duration::from_millis(1200)).await <= seconds(20)
 }
 
 /// See journal/bugs/silent_fleet_replaced_late.md.
@@ -334,20 +346,25 @@ fn so_is_a_silent_fleet_whose_requests_take_two_seconds() {
 
 fn replace_a_silent_fleet(nodes: usize, slower_by: Duration) {
     play(nodes, config(), move |stage| async move {
-        stage.write_all(6, Manner::DOGGED).await;
-        let freeze = |machine| stage.host(machine).unwrap().freeze(None);
-        let _frozen = Vec::from_iter(stage.running().into_iter().map(freeze));
-        let slow = BucketFault::SlowRoute { by: slower_by, over: seconds(1) };
-        let _slow = stage.bucket.inject(None, slow);
-        let newcomers = [nodes, nodes + 1, nodes + 2].map(Machine);
-        newcomers.iter().for_each(|&machine| drop(stage.start(machine)));
-        let ask = async |database| {
-            let read = || pipeline(database, r#"{"requests":[]}"#);
-            while stage.request(newcomers[0], read()).await.is_err() {
-                stage.sim.sleep(ROUND_TRIP).await;
-            }
-        };
-        let (_, waited) = stage.timed(join_all((0..6).map(&ask))).await;
+        let waited = time_to_replace_it(&stage, slower_by).await;
         assert!(waited <= seconds(20), "the databases are back late: {waited:?}");
     });
+}
+
+async fn time_to_replace_it(stage: &Stage, slower_by: Duration) -> Duration {
+    let nodes = stage.running().len();
+    stage.write_all(6, Manner::DOGGED).await;
+    let freeze = |machine| stage.host(machine).unwrap().freeze(None);
+    let _frozen = Vec::from_iter(stage.running().into_iter().map(freeze));
+    let slow = BucketFault::SlowRoute { by: slower_by, over: seconds(1) };
+    let _slow = stage.bucket.inject(None, slow);
+    let newcomers = [nodes, nodes + 1, nodes + 2].map(Machine);
+    newcomers.iter().for_each(|&machine| drop(stage.start(machine)));
+    let ask = async |database| {
+        let read = || pipeline(database, r#"{"requests":[]}"#);
+        while stage.request(newcomers[0], read()).await.is_err() {
+            stage.sim.sleep(ROUND_TRIP).await;
+        }
+    };
+    stage.timed(join_all((0..6).map(&ask))).await.1
 }

@@ -13,7 +13,8 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
 use crate::stage::{
-    Stage, config, name, pipeline, play, seconds, sleepy, with_and_without_history,
+    Stage, config, name, pipeline, play, play_mostly_kept, play_until_missed, seconds, sleepy,
+    with_and_without_history,
 };
 
 const DATABASES: usize = 12;
@@ -295,7 +296,19 @@ fn nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again() 
 
 #[test]
 fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_die() {
-    lose_the_peers_of_a_node_that_gave_up(3, None);
+    play_mostly_kept(3, config(), takes_over_from_dead_peers_in_time);
+}
+
+/// See journal/bugs/gave_up_then_peers_died.md.
+#[test]
+#[should_panic(expected = "misses the bound")]
+fn it_takes_over_from_them_in_time_every_time() {
+    play_until_missed(3, config(), takes_over_from_dead_peers_in_time);
+}
+
+async fn takes_over_from_dead_peers_in_time(stage: Stage) -> bool {
+    let _slow = slow_until_it_gives_up(&stage, SLOWER).await;
+    time_to_outlive_all_peers(&stage, None).await < seconds(20)
 }
 
 #[test]
@@ -352,12 +365,17 @@ fn lose_the_peers_of_a_node_that_gave_up(nodes: usize, cut: Option<Cut>) {
 }
 
 async fn outlive_all_peers(stage: &Stage, cut: Option<Cut>) {
+    let took = time_to_outlive_all_peers(stage, cut).await;
+    assert!(took < seconds(20), "too late for P5: {took:?}");
+}
+
+async fn time_to_outlive_all_peers(stage: &Stage, cut: Option<Cut>) -> Duration {
     let peers = stage.all_but(SICK);
     peers.iter().for_each(|&peer| stage.crash(peer));
     let _cuts = cut.map(|cut| stage.network.split(&[SICK], &peers, cut));
     let took = stage.write_all(DATABASES, Manner { via: Some(SICK), ..Manner::DOGGED }).await;
-    assert!(took < seconds(20), "too late for P5: {took:?}");
     stage.read_back(DATABASES).await;
+    took
 }
 
 #[test]

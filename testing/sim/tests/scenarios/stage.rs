@@ -1,5 +1,6 @@
 //! A calm fleet on a bucket whose every request takes the same time, so that round trips can be counted.
 
+use std::cell::Cell;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +23,7 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(100);
 pub const ROW: Effect = Effect::Row { bytes: 100 };
 /// Each story is told with this many seeds, which differ in scheduling and in the terms' ids.
 const SEEDS: u64 = 3;
-/// More than any story is told with.
+/// No story is told with more.
 const SEEDS_APART: u64 = 1000;
 
 pub fn seconds(count: u64) -> Duration {
@@ -126,6 +127,55 @@ pub fn play_seeds<F>(
     F: Future<Output = ()> + 'static,
 {
     play_range(0..seeds, nodes, config, story);
+}
+
+/// For a bound that the node is known to miss with some seeds. The story returns whether it was kept, and is told
+/// until three more seeds have kept it than have missed it. Its other assertions hold for every seed.
+///
+/// It guards what has been gained. The bound itself needs [`play_until_missed`] beside it, as an expected failure.
+pub fn play_mostly_kept<F>(
+    nodes: usize,
+    config: Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = bool> + 'static,
+{
+    let mut lead: i32 = 0;
+    for seed in 0.. {
+        lead += if is_kept(seed, nodes, &config, story) { 1 } else { -1 };
+        assert!(lead > -3, "most seeds miss the bound");
+        if lead == 3 {
+            return;
+        }
+    }
+}
+
+/// Fails at the first seed that misses the bound. They are so many that one does, whatever redraws them.
+pub fn play_until_missed<F>(
+    nodes: usize,
+    config: Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = bool> + 'static,
+{
+    for seed in 0..SEEDS_APART {
+        assert!(is_kept(seed, nodes, &config, story), "seed {seed} misses the bound");
+    }
+}
+
+fn is_kept<F>(
+    seed: u64,
+    nodes: usize,
+    config: &Config,
+    story: impl Fn(Stage) -> F + Copy + Send + 'static,
+) -> bool
+where
+    F: Future<Output = bool> + 'static,
+{
+    thread_local!(static IS_KEPT: Cell<bool> = const { Cell::new(false) });
+    let tell = move |stage| story(stage).map(|is_kept| IS_KEPT.set(is_kept));
+    play_range(seed..seed + 1, nodes, config.clone(), tell);
+    IS_KEPT.take()
 }
 
 pub fn play_range<F>(
