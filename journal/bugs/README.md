@@ -47,6 +47,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [fork_keeps_merged_words](fork_keeps_merged_words.md) | leak | A fork kept deleted words of an FTS4 table after `merge=` (fixed in the form that was found) (fixed in part) |
 | [full_disk_export_needs_more](full_disk_export_needs_more.md) | needless refusal | With a full disk, an export with a search index needs more memory than it did |
 | [full_disk_refuses_restore](full_disk_refuses_restore.md) | broken promise (D43, D113) | With a full disk, a small node refuses an earlier state that it wrote itself |
+| [full_link_costs_the_term](full_link_costs_the_term.md) | needless failover | A node whose link is full of its own commits sometimes gives up its databases |
 | [garbage_outlasts_its_times](garbage_outlasts_its_times.md) | broken promise (D60) | A very late write stays for over six minutes |
 | [gave_up_then_peers_died](gave_up_then_peers_died.md) | other broken promise | A node that had given up as unwell was late to take over from its dead peers (fixed, but for silent peers in a fleet of over seven nodes) (fixed in part) |
 | [hard_link_hides_wal](hard_link_hides_wal.md) | lost data | An import by a hard link dropped the commits in a WAL file (guarded) |
@@ -80,6 +81,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [mildly_sick_node_stays](mildly_sick_node_stays.md) | broken promise (D48) | A node with a slow route keeps its databases |
 | [narrow_link_swallows](narrow_link_swallows.md) | hang | A narrow link that also swallows large writes is found out too late (open, for links of under about 2 MB/s and for commits that need over about 4 s) |
 | [needless_segment_removed](needless_segment_removed.md) | lost data | The removal of an old segment put all of a node's databases out of reach for good (fixed for a shutdown; open after a crash, where only an export saves them) (fixed in part) |
+| [neighbour_waits_in_overload](neighbour_waits_in_overload.md) | broken promise (D70) | Beside an overload of many tenants, a calm tenant's commit can wait twice as long as usual |
 | [new_commits_wait_behind_retries](new_commits_wait_behind_retries.md) | broken promise (D70) | While a fleet works off a backlog, a new commit can wait for seconds (made rarer, and open) |
 | [none_answer_hides_question](none_answer_hides_question.md) | wrong answer | An answer of `None` was dropped, and hid its question |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
