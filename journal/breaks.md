@@ -50,5 +50,7 @@ The scenarios that take under 2 s were told with four other sets, and the slower
 | `congestion::a_node_whose_link_is_full_…` | 1 of 5 | [The same](bugs/full_link_costs_the_term.md) | Two tests |
 | `failover::so_is_one_whose_route_adds_…` | 1 of 16 | [The same](bugs/silent_fleet_replaced_late.md) | Two tests |
 
-The last four keep their workloads and bounds. One test demands the bound of every seed, and is expected to fail. The other guards what has been gained: it goes on until three more seeds have kept the bound than missed it.
-That is weaker than three of three. It fails by chance about once in 300 redraws if one seed in eight misses, where three of three failed once in three.
+The last four are unchanged, and each has gained a test that demands its bound of every seed and is expected to fail. So a change that redraws their seeds can still turn them, until the node is mended.
+
+`aa55af9c` had them demand the bound of most seeds only. That would fail by chance once in 300 redraws where three of three fails once in three, but it is weaker, so its reviewer put the strict form back.
+The reviewer found the first three as strict in what they are about.

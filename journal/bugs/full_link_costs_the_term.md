@@ -6,4 +6,4 @@
 
 **Cause.** In the one run that was read, it raced a peer with a write of 2 MB, the size of its pack, and took the peer's far earlier finish for a fault of its own route. Why [the excuse of a full link](../full-links.md) did not apply was not traced, and no fix has been tried.
 
-**Test.** `it_keeps_them_every_time`, in the simulator's `congestion.rs`, is expected to fail. The scenario before it demands the same of most seeds.
+**Test.** `it_keeps_them_every_time`, in the simulator's `congestion.rs`, is expected to fail. The scenario before it demands the same of its own two seeds.

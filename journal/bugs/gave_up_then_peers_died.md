@@ -25,4 +25,4 @@ With 1 s added it is in time: `so_does_one_that_had_eight_peers`. Peers beyond 2
 `so_does_one_that_had_eight_peers` showed that when a further read at each creation shifted its timing. With no note, the node now goes by its own memory.
 
 **Two dead peers are late too, with about one seed in eight.** With 1.3 s added, the node joins 6.5 s after their death, watches their logs for 4.5 s, and seals them in 4.2 s. That leaves about three round trips, and the seeds that are late take 21.5 to 21.8 s.
-`it_takes_over_from_them_in_time_every_time` is expected to fail, and `…_when_its_peers_die` demands the bound of most seeds.
+`it_takes_over_from_them_in_time_every_time` is expected to fail, and `…_when_its_peers_die` demands the bound of its own three seeds.

@@ -8,4 +8,4 @@
 
 **What was tried.** [A trial build and two smaller changes](../hot-databases.md#a-calm-tenant-beside-a-backlog) each left a seed in 12 or 24 failing, and none was kept. Nothing has been tried since.
 
-**Test.** `it_spares_their_neighbour_every_time`, in the simulator's `cpu.rs`, is expected to fail. The scenario before it demands the bound of most seeds, and of every seed that no node is sealed and the work is done in time.
+**Test.** `it_spares_their_neighbour_every_time`, in the simulator's `cpu.rs`, is expected to fail. The scenario before it demands the bound of its own seeds.

@@ -19,4 +19,4 @@ The takeover itself has [fewer steps](../takeover-steps.md) too.
 **Not built.** A shorter wait for the jury would let a node that is cut off join and take databases. With over 24 silent terms a newcomer does not look, since hundreds of newcomers would do little else.
 
 **The tests of what is left.** `so_is_a_silent_fleet_of_over_24_nodes` and `so_is_a_silent_fleet_whose_requests_take_two_seconds`, in the same `failover.rs`, are expected to fail.
-So is `such_a_fleet_is_replaced_in_time_every_time`: with requests of 1.3 s, about one seed in fifty takes over 20 s, one of them 20.7. `so_is_one_whose_route_adds_over_a_second` demands the bound of most seeds.
+So is `such_a_fleet_is_replaced_in_time_every_time`: with requests of 1.3 s, about one seed in fifty takes over 20 s, one of them 20.7. `so_is_one_whose_route_adds_over_a_second` demands the bound of its own three seeds.

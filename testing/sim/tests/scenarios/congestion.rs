@@ -14,9 +14,7 @@ use roost_sim::world::{BucketFault, Climate, InForce, Machine, Refuser, Requests
 use roost_sim::{CpuCost, Process};
 
 use crate::cpu::{beside, fixed};
-use crate::stage::{
-    ROUND_TRIP, Stage, name, play_mostly_kept, play_seeds, play_until_missed, seconds,
-};
+use crate::stage::{ROUND_TRIP, Stage, name, play_seeds, play_until_missed, seconds};
 
 const DATABASES_EACH: usize = 20;
 
@@ -65,7 +63,9 @@ async fn fill_a_link(stage: &Stage) -> Vec<InForce> {
 
 #[test]
 fn a_node_whose_link_is_full_of_its_own_commits_keeps_its_databases() {
-    play_mostly_kept(3, fixed(), keeps_its_databases_on_a_full_link);
+    play_seeds(2, 3, fixed(), async |stage| {
+        assert!(keeps_its_databases_on_a_full_link(stage).await, "a sound node was sealed");
+    });
 }
 
 /// See journal/bugs/full_link_costs_the_term.md.

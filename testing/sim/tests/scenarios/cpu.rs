@@ -16,8 +16,8 @@ use roost_sim::{CpuCost, Process, Unanswered};
 use serde_json::json;
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_mostly_kept, play_seeds,
-    play_seeds_with_each_read, play_until_missed, play_with_each_read, seconds, with_quick_reads,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_seeds, play_seeds_with_each_read,
+    play_until_missed, play_with_each_read, seconds, with_quick_reads,
 };
 
 /// Several times a real machine's, so that a few hundred requests a second are too many.
@@ -178,9 +178,7 @@ fn so_does_one_whose_reads_wait_for_a_witness() {
 
 #[test]
 fn an_overload_of_many_databases_ends_when_its_work_is_done_and_spares_their_neighbour() {
-    for config in [fixed(), with_quick_reads(fixed())] {
-        play_mostly_kept(4, config, async |stage| overload(&stage, 60).await);
-    }
+    play_with_each_read(4, fixed(), async |stage| assert!(overload(&stage, 60).await));
 }
 
 /// See journal/bugs/neighbour_waits_in_overload.md.

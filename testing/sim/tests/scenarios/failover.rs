@@ -12,8 +12,8 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Climate, Cut, Dropped, InForce, Machine};
 
 use crate::stage::{
-    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_mostly_kept, play_until_missed,
-    seconds, with_and_without_history,
+    ROUND_TRIP, ROW, Stage, config, name, pipeline, play, play_until_missed, seconds,
+    with_and_without_history,
 };
 
 const DATABASES: usize = 20;
@@ -316,7 +316,7 @@ fn a_fleet_that_falls_silent_is_soon_replaced_at_new_addresses_over_a_slow_route
 
 #[test]
 fn so_is_one_whose_route_adds_over_a_second() {
-    play_mostly_kept(3, config(), is_replaced_in_time_over_such_a_route);
+    replace_a_silent_fleet(3, Duration::from_millis(1200));
 }
 
 /// See journal/bugs/silent_fleet_replaced_late.md.

@@ -13,7 +13,7 @@ use roost_sim::clients::{Effect, Manner};
 use roost_sim::world::{BucketFault, Cut, InForce, Machine, Refuser, Requests};
 
 use crate::stage::{
-    Stage, config, name, pipeline, play, play_mostly_kept, play_until_missed, seconds, sleepy,
+    Stage, config, name, pipeline, play, play_until_missed, seconds, sleepy,
     with_and_without_history,
 };
 
@@ -296,7 +296,7 @@ fn nodes_whose_request_threads_are_all_stuck_serve_soon_after_those_run_again() 
 
 #[test]
 fn a_node_that_has_just_given_up_takes_over_in_time_when_its_peers_die() {
-    play_mostly_kept(3, config(), takes_over_from_dead_peers_in_time);
+    lose_the_peers_of_a_node_that_gave_up(3, None);
 }
 
 /// See journal/bugs/gave_up_then_peers_died.md.

@@ -129,28 +129,8 @@ pub fn play_seeds<F>(
     play_range(0..seeds, nodes, config, story);
 }
 
-/// For a bound that the node is known to miss with some seeds. The story returns whether it was kept, and is told
-/// until three more seeds have kept it than have missed it. Its other assertions hold for every seed.
-///
-/// It guards what has been gained. The bound itself needs [`play_until_missed`] beside it, as an expected failure.
-pub fn play_mostly_kept<F>(
-    nodes: usize,
-    config: Config,
-    story: impl Fn(Stage) -> F + Copy + Send + 'static,
-) where
-    F: Future<Output = bool> + 'static,
-{
-    let mut lead: i32 = 0;
-    for seed in 0.. {
-        lead += if is_kept(seed, nodes, &config, story) { 1 } else { -1 };
-        assert!(lead > -3, "most seeds miss the bound");
-        if lead == 3 {
-            return;
-        }
-    }
-}
-
-/// Fails at the first seed that misses the bound. They are so many that one does, whatever redraws them.
+/// For a bound that the node is known to miss with some seeds. The story returns whether it was kept.
+/// It fails at the first seed that misses. They are so many that one does, whatever redraws them.
 pub fn play_until_missed<F>(
     nodes: usize,
     config: Config,
