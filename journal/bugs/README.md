@@ -91,6 +91,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) (fixed in part) |
 | [overload_all](overload_all.md) | broken promise ("An overload ends when its work is done") | At three times its capacity a fleet got little done, and did not recover (the collapse is fixed, and the mark on the time to recover is still missed) |
+| [own_renewal_loses_transaction](own_renewal_loses_transaction.md) | needless refusal | A transaction that asks about a lease is lost if its own step renews or releases it |
 | [past_state_outgrows_node](past_state_outgrows_node.md) | broken promise (D68) | Reading an earlier state took a node far past its memory (fixed in part) |
 | [quarantine_counts_tokens](quarantine_counts_tokens.md) | crash, broken promise (P6) | A tenant with many tokens could end any number of nodes (fixed; open for tokens that name one database and no tenant) (fixed in part) |
 | [quarantine_trap](quarantine_trap.md) | broken promise (P6) | A crash that an agent hid in a view got the application's token held everywhere (fixed for the traps of one database; open for traps in several, for one in the close of a shared connection, and for a statement that crashes in two ways) (fixed in part) |

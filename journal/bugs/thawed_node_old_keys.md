@@ -14,4 +14,5 @@ It waits 1.5 s at most, and only once, so a node whose file system hangs still s
 **Cost.** Each use of the keys reads the monotonic clock. After a pause, the threads for requests stand still for half a second if the file has changed, and for about a millisecond if not.
 
 **A regression of the first form.** A tester served the file through a pipe that took 2 s for each read. The node took each for a pause, and its requests stood still for 70% of the time (`slow_keys_file_stalls_node`).
-Nobody now waits while the last two reads have both taken over 250 ms. So on such a file system a paused node can still accept a removed key until its next two reads.
+A rule of two slow reads in a row was beaten by a file that was slow every other time (`uneven_keys_file_stalls_node`). A second thread, which reads nothing, now tells whether the process was paused.
+If the two reads after a pause take over 1.5 s, the node still serves on with its old keys until they end. No script shows that.

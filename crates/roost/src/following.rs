@@ -5,8 +5,8 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,8 +16,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STALE_AFTER: Duration = Duration::from_millis(1500);
 /// Enough for those two looks. A node whose file system hangs for longer serves on with what it has.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
-/// Reads that take twice this long would leave a node that is never paused stale.
-const SLOW_READ: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_millis(1);
 
 /// The files' contents, or why they cannot be read.
@@ -29,29 +27,38 @@ pub struct Freshness {
     seen_ms: AtomicU64,
     /// Nobody waits until `seen_ms` has reached this.
     given_up_ms: AtomicU64,
-    /// Nor while the last two reads have been slow. A pause explains only one.
-    is_slow: AtomicBool,
+    /// When a thread that reads no file last ran. That tells a pause of the process from a slow read.
+    beat_ms: AtomicU64,
+    /// What `seen_ms` must reach after the last pause.
+    owed_ms: AtomicU64,
 }
 
 impl Freshness {
     fn new() -> Self {
-        Self {
-            origin: Instant::now(),
-            seen_ms: 0.into(),
-            given_up_ms: 0.into(),
-            is_slow: false.into(),
+        let (seen_ms, given_up_ms, beat_ms, owed_ms) = Default::default();
+        Self { origin: Instant::now(), seen_ms, given_up_ms, beat_ms, owed_ms }
+    }
+
+    fn keep_beating(&self) {
+        loop {
+            std::thread::sleep(LOOK_EVERY);
+            let now_ms = self.ms_ago(Duration::ZERO);
+            self.owed_ms.store(self.needed_ms(), Release);
+            self.beat_ms.store(now_ms, Release);
         }
+    }
+
+    fn needed_ms(&self) -> u64 {
+        let stale_ms = self.ms_ago(STALE_AFTER);
+        if self.beat_ms.load(Acquire) < stale_ms { stale_ms } else { self.owed_ms.load(Acquire) }
     }
 
     /// Returns at once unless the process has been paused. The requests that arrived meanwhile would then be judged
     /// before the files are read. It blocks its thread, since a token is judged with no await, but only once for
-    /// each time that the reading falls behind.
+    /// each pause.
     pub fn catch_up(&self) {
-        let (seen_ms, needed_ms) = (self.seen_ms.load(Acquire), self.ms_ago(STALE_AFTER));
-        if seen_ms >= needed_ms
-            || seen_ms < self.given_up_ms.load(Acquire)
-            || self.is_slow.load(Acquire)
-        {
+        let (seen_ms, needed_ms) = (self.seen_ms.load(Acquire), self.needed_ms());
+        if seen_ms >= needed_ms || seen_ms < self.given_up_ms.load(Acquire) {
             return;
         }
         // The sleeps are counted, so that a further pause does not use the wait up.
@@ -83,13 +90,10 @@ pub fn follow(
         std::fs::read(file).map_err(|error| format!("cannot read {}: {error}", file.display()))
     };
     let look_for_ever = move || {
-        let mut was_slow = false;
         loop {
             std::thread::sleep(LOOK_EVERY);
             let began_ms = own.ms_ago(Duration::ZERO);
             let found: Found = files.iter().map(read).collect();
-            let is_slow = own.ms_ago(SLOW_READ) > began_ms;
-            own.is_slow.store(std::mem::replace(&mut was_slow, is_slow) && is_slow, Release);
             if found == last && found != handled {
                 handled = found.clone();
                 apply(found.clone());
@@ -101,6 +105,10 @@ pub fn follow(
         }
     };
     std::thread::Builder::new().name(what.to_owned()).spawn(look_for_ever)?;
+    let beating = freshness.clone();
+    std::thread::Builder::new()
+        .name(format!("{what} beat"))
+        .spawn(move || beating.keep_beating())?;
     Ok(freshness)
 }
 
