@@ -1,0 +1,51 @@
+# Landing the refused work
+
+## The problem
+
+CI had refused four submissions in a row, each for another reason, so main was still `aa27ec44`. The work came back as one uncommitted tree, which is `83884523`. Its history is gone for a second time, so `d553fb23` and the later hashes in this journal do not resolve either.
+Only what CI needs, the fixes of losses and wrong answers, and a few small holes in security went in beside it, with two fixes without which a backup hung or could not be restored. Hangs, memory and overload were listed and left.
+
+## The refusals
+
+| what failed | cause | what was done |
+|---|---|---|
+| `stores`: SeaweedFS lost a port | The rig released its ports before the store took them | Every rig that picks its ports takes them below the kernel's range, and each step runs in a network of its own (`scripts/isolated`) |
+| `breaks`: `only-a-majority-carries-on` | Its rule is alive. Splits had been given seeds of their own, which the script never played | [A named scenario for each deliberate bug, and a bounded search](breaks.md) |
+| `faults`: a wait of 25.4 s | [Four slow steps in a chain of failovers](chains-of-faults.md), mended in the refused work | The judge is unchanged. It now names the faults around a late write. The two corrections that were proposed for it were not made, since either would only excuse more |
+| `verify` failed a copy of a stopped fleet | [The script listed only 1,000 of 1,107 keys](bugs/backup_keeps_other_timeline.md), so `verify` was right | It prints what `verify` said |
+
+The recovery of the tree had also turned two links to `clippy.toml` into plain files, which would have been a fifth refusal.
+
+Each step now has a time limit, and a run's last ten lines name each failed step with its first causes.
+The check of history accepts `UNCHECKED` beside running nodes, as the manual allows, and demands a clean `verify` of the stopped fleet too. A reviewer called the first half looser and the second strict.
+
+## What testers ran
+
+| part | what held | finds |
+|---|---|---|
+| The core, with a checker of the tester's own that caught 13 of 13 lies | About 607,000 requests and 36 faults on the `harsh` bucket, with no safety check broken | 8 |
+| Clients and savers | 1,280 settlements, 450 s of faults, 192 threads of `aa27ec44`, 510 random graphs | 9 |
+| The operator's tools | Six life cycles from `aa27ec44` through an upgrade, backups, an adoption and restores, with about 29,000 writes under faults | 3 |
+| The fixes of txids, waits, timers, leases and keys | 3,638 trials of fences, 1,231 reads, 1,140 waits | 7 |
+| The fixes of the clients and savers | | 6 |
+| The fixes of exports, migrations and backups | 98 random exports and forks | 4 |
+| The fix of [the end of a transaction](bugs/end_of_a_transaction.md) | A fleet mixed with `aa27ec44` | 8 |
+| The fixes of those finds, but for the last row's | 150 transactions shared by threads | 5 |
+
+None of the first three lost an acknowledged write on a node. Most of the later 30 finds were regressions of that day's fixes, each of which had passed its author's tests.
+Nobody tried the last changes: the second form of the end of a transaction, the beat that tells a pause, and the savers' third round.
+
+## Leads with no script
+
+- On nodes of 256 MiB with large replies, hot databases waited 40 to 110 s. That run filled its disk, and was not judged.
+- In a split three ways, 17 writes took 20 to 29 s, perhaps by their client's choice of node.
+- Settling a `POST /lease` gives a pipeline's body, and not the first reply.
+- A timer with a `NOCASE` name and a `BINARY` key once got another's payload.
+- In format 4, steady deletions let backups exit 0 without pruning.
+- A `COMMIT` that is repeated after a fleet's restore gets `BATON_INVALID`, though the backup has that commit.
+- `backup get` lacked a layer that `verify` had named, apparently one that only history needs.
+- A timer that was handed out seems to wait out its whole `ttl` after a restore or an adoption.
+- By reading, a tail skips rows after a restore. An infinite payload of a timer arrives as `b'Inf'`.
+- Python's `execute("INSERT OR FAIL ...")` raises with rows committed, as SQLite does, where its README says "rolled back".
+- By reading, a clock that is 2 to 3 s slow may err by over 3 s on a slow bucket.
+- In JavaScript, a task's argument with a getter that throws now fails the task.
