@@ -35,7 +35,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [doctor_probe_blocks_backup](doctor_probe_blocks_backup.md) | broken promise (D111) | `roost doctor` leaves objects behind if writes land late |
 | [drizzle_migration_applies_again](drizzle_migration_applies_again.md) | wrong answer | Workers that open a database together each apply Drizzle's migration (fixed for the manual's code) |
 | [edit_drops_dead_run](edit_drops_dead_run.md) | wrong answer | After an edit, a dead worker's run never came due |
-| [end_of_a_transaction](end_of_a_transaction.md) | lost data | Later statements joined a transaction whose `COMMIT` or `ROLLBACK` had failed (fixed; open for a request that a proxy loses) |
+| [end_of_a_transaction](end_of_a_transaction.md) | lost data | Later statements joined a transaction whose `COMMIT` or `ROLLBACK` had failed (fixed; open for a lost request that no node sees in time) |
 | [expired_database](expired_database.md) | lost data | Databases that an expiry rule had removed were served as new (fixed in format 5, but for a remnant) |
 | [expired_source_destroys_fork](expired_source_destroys_fork.md) | lost data | A name that was used again after its record was lost took its fork's layers (fixed in format 5) |
 | [failover_needs_bandwidth](failover_needs_bandwidth.md) | broken promise (P5) | A failover is late if its commits take long to read |
@@ -87,6 +87,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
 | [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed in format 5, but for a remnant) |
 | [on_after_a_late_read_ignored](on_after_a_late_read_ignored.md) | wrong answer | An `ON` that was meant is taken for one that only puts the default back |
+| [one_refusal_ends_knex](one_refusal_ends_knex.md) | hang | After one 429, a Knex instance fails every query |
 | [only_question_needs_its_id](only_question_needs_its_id.md) | needless refusal | In Python, a plain answer to the only open question is refused if a neighbour was answered and failed |
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |
 | [optimize_binds_no_key](optimize_binds_no_key.md) | wrong answer | A request that optimized bound no key, although a late copy of it could commit (fixed; open for a query that optimizes through a view outside an interactive transaction, which is refused) (fixed in part) |
@@ -155,6 +156,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
+| [used_baton_runs_again](used_baton_runs_again.md) | wrong answer | Outside a transaction, a repeat under a used baton applies twice |
 | [vacuum_gives_no_room_back](vacuum_gives_no_room_back.md) | broken promise (D75) | `VACUUM` fails above 64 MiB |
 | [very_narrow_peer_link](very_narrow_peer_link.md) | other promise | Large requests can get a sound node sealed, if its link to its peers is very narrow (open, for a burst that fills the link for about 8 s at once) |
 | [wait_is_not_retried_past_deadline](wait_is_not_retried_past_deadline.md) | broken promise (D116) | With a short deadline, a wait fails at one node's restart |

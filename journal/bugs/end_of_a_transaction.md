@@ -1,6 +1,6 @@
 # end_of_a_transaction: later statements joined a transaction whose COMMIT or ROLLBACK had failed
 
-**Status:** fixed, but for a request that a proxy loses. **Kind:** lost data. **Found by** the review of `aa27ec44`.
+**Status:** fixed, but for a lost request that no node sees in time. **Kind:** lost data. **Found by** the review of `aa27ec44`.
 
 **How it showed.** A rate quota, one lost reply, or the restart of a node that was not the owner was enough.
 
@@ -36,12 +36,29 @@ A rate quota also no longer refuses these clients' lone `COMMIT` or `ROLLBACK`. 
 **Cost.** For these clients only: a transaction is also lost with its door or its connection, a step through another door waits for a ping, and a node may take 4 s longer to stop. A request's body is read before its rate is counted.
 Their error for a refused `COMMIT` has the code but no HTTP status. A node of `aa27ec44` answers a marked baton with `BATON_INVALID`, which is safe.
 
+## Attacked
+
+An independent tester found eight faults in the fix. Five are mended, each with its script.
+
+| script | what happened | now |
+|---|---|---|
+| `sound_client_loses_transaction` | With no fault, up to 0.7% of transactions were lost after a `SELECT`. The client does not wait for the end of a cursor's reply, so its pool may open a second connection and drop the first. | A close after a cursor loses nothing. The guess that a reply of one packet was safe was wrong. |
+| `refused_savepoint_rollback_commits_half` | A rate refused a `ROLLBACK TO`, and no longer the `COMMIT` behind it. | A refused `ROLLBACK TO` or `RELEASE` loses the transaction. |
+| `refused_script_that_begins_anew` | `ROLLBACK; BEGIN` has no close, so its refusal left no mark. | It does, if the script is under 4 KiB. |
+| `stop_cuts_young_transaction` | A stopping node closed a connection just behind a new `BEGIN`. | It closes it with the reply that ends a transaction. |
+| `false_commit_escapes_rate` | A made-up baton in another field passed for a transaction's. | The baton must be the request's own. A forged one is still not counted, but is refused before any database is woken. |
+
+One is a cost that stays: through a proxy, a stopping node gives a transaction no time, since it cannot tell whether that has gone on through another node. The other two are below.
+
 ## What remains, and why
 
 **A request that nothing in the fleet sees.** Take two histories. In one, the program sends `BEGIN` and a write, then a `ROLLBACK` that a proxy loses, and then a second write. In the other it sends the `BEGIN` and the two writes, and will go on to commit.
 Every node receives the same bytes on the same connections in both, so it must treat the second write alike. If it refuses it, no transaction through a proxy can have two statements. So it runs it, and in the first history that is inside a transaction that the program has left.
-The same holds for a direct connection that breaks with no packet reaching the door, or that a client has used only once or left in the midst of a long reply, since a proxy or a sound client closes such connections too.
+The same holds for a direct connection that breaks with no packet reaching the door, or that has been used only once or last for a cursor, since a proxy or a sound client closes such connections too. `lost_rollback_after_a_read` is expected to fail.
 
 The program does see the error. So the manual has it replace its connection, and `fault_at_every_step CLIENT advised` tests that. `fault_at_every_step npm proxied` is expected to fail.
+
+**A write that outruns the news.** The door tells the owner of a close afterwards, and only requests through the same door wait for that. A program that goes straight on got its write in first in 7 of 80 tries through another door, and in 1 of 80 through the same.
+The owner could ask the former door about the connection, with a new message between nodes. That would narrow the race and not end it, since the door may not yet have read the close. `fault_at_every_step` lets the node see the close first.
 
 **One more error.** When the door or the connection is lost, the same two histories look alike, and the fleet chooses to refuse. So after a `COMMIT` that never arrived, a pool's next user gets `TRANSACTION_LOST` once.

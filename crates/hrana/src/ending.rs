@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde_json::{Value as Json, json};
 
 use crate::socket::Refusal;
-use crate::{Batch, Endpoint, Pipeline, Sql, StreamRequest, glimpse_baton};
+use crate::{Batch, Endpoint, Pipeline, Sql, Step, StreamRequest, glimpse_baton};
 
 /// A longer body is not parsed. It is no lone COMMIT or ROLLBACK.
 pub const MAX_PARSED_BYTES: usize = 4 << 10;
@@ -54,6 +54,9 @@ pub enum Ending {
     Rollback(Form),
     /// Other SQL with a close behind it, such as a script that ends in COMMIT.
     Script,
+    /// It ends a savepoint, or ends the transaction and begins another. If it fails, the program takes
+    /// writes to be undone that the transaction still has.
+    Partial(Form),
     /// A program that begins a transaction has left the last one, even if its ROLLBACK was lost.
     Begin,
 }
@@ -68,10 +71,11 @@ pub enum Form {
 
 impl Ending {
     /// The owner's SQLite cannot be asked about a request that does not reach it, so this reads the text.
-    /// `None` unless the body is whole, short and has a baton.
+    /// `None` unless the body is whole, short, and has the baton that it seems to.
     pub fn of_body(body: &[u8]) -> Option<Self> {
-        (body.len() <= MAX_PARSED_BYTES).then(|| glimpse_baton(body))??;
-        Self::of(&Pipeline::parse(Endpoint::PipelineV3, body).ok()?.requests)
+        let glimpsed = (body.len() <= MAX_PARSED_BYTES).then(|| glimpse_baton(body))??;
+        let Pipeline { baton, requests, .. } = Pipeline::parse(Endpoint::PipelineV3, body).ok()?;
+        Self::of(&requests).filter(|_| baton.as_deref() == Some(glimpsed))
     }
 
     pub fn of(requests: &[StreamRequest]) -> Option<Self> {
@@ -87,11 +91,15 @@ impl Ending {
             },
             [StreamRequest::Batch(Batch { steps }), GetAutocommit] => {
                 let Sql::Text(text) = &steps.first()?.statement.sql else { return None };
-                return words(text).next()?.eq_ignore_ascii_case("BEGIN").then_some(Self::Begin);
+                if words(text).next()?.eq_ignore_ascii_case("BEGIN") {
+                    return Some(Self::Begin);
+                }
+                let ends = |step: &Step| Self::of_text(&step.statement.sql, Form::Batch).is_some();
+                return steps.iter().any(ends).then_some(Self::Partial(Form::Batch));
             }
             _ => return None,
         };
-        alone.or(Some(Self::Script))
+        alone.filter(|it| !matches!(it, Self::Partial(_))).or(Some(Self::Script))
     }
 
     fn of_text(sql: &Sql, form: Form) -> Option<Self> {
@@ -103,7 +111,10 @@ impl Ending {
             return Some(Self::Commit(form));
         }
         let is_whole = is("ROLLBACK") && !words.any(|it| it.eq_ignore_ascii_case("TO"));
-        is_whole.then_some(Self::Rollback(form))
+        if is_whole {
+            return Some(Self::Rollback(form));
+        }
+        (is("ROLLBACK") || is("RELEASE")).then_some(Self::Partial(form))
     }
 
     /// The body of the 200 that tells of `refusal`.
@@ -125,6 +136,8 @@ impl Ending {
         let (mark, results) = match self {
             Self::Commit(Form::Describe) => (Some(Mark::Ending), vec![failed]),
             Self::Commit(_) => (Some(Mark::Ending), vec![failed; 3]),
+            Self::Partial(Form::Describe) => (Some(Mark::Abandoned), vec![failed]),
+            Self::Partial(_) => (Some(Mark::Abandoned), vec![failed; 2]),
             Self::Script => (Some(Mark::Abandoned), vec![failed; 3]),
             Self::Rollback(Form::Describe) => {
                 let result =
@@ -178,7 +191,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_statement_that_ends_the_whole_transaction_is_an_ending() {
+    fn an_ending_is_known_however_it_is_spelt() {
         let of = |text: &str| Ending::of(&[StreamRequest::Describe(Sql::Text(text.into()))]);
         for text in ["COMMIT", " end transaction;", "-- done\n/* now */Commit"] {
             assert_eq!(of(text), Some(Ending::Commit(Form::Describe)), "{text}");
@@ -186,7 +199,10 @@ mod tests {
         for text in ["ROLLBACK;", "rollback\ttransaction -- to be safe", "ROLLBACK; SELECT 'to'"] {
             assert_eq!(of(text), Some(Ending::Rollback(Form::Describe)), "{text}");
         }
-        for text in ["", "é", "/* COMMIT", "ROLLBACK/**/TO a", "COMMITS", "SELECT 'COMMIT'"] {
+        for text in ["ROLLBACK/**/TO a", "release savepoint a"] {
+            assert_eq!(of(text), Some(Ending::Partial(Form::Describe)), "{text}");
+        }
+        for text in ["", "é", "/* COMMIT", "SAVEPOINT a", "COMMITS", "SELECT 'COMMIT'"] {
             assert_eq!(of(text), None, "{text}");
         }
     }

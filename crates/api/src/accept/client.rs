@@ -135,7 +135,7 @@ impl Client {
         self.closing.run_until_cancelled(idle).await;
         // After a pause it would only be refused.
         if self.connection.pauses() == self.authorizer.node.pauses() {
-            Box::pin(self.connection.tie.until_free()).await;
+            Box::pin(self.connection.tie.until_free(|| self.connection.requests() > 0)).await;
         }
     }
 
@@ -169,7 +169,9 @@ impl Client {
                 let mut reply = answer.expect("only HTTP/2 has streams to refuse");
                 if reply.status() == StatusCode::SWITCHING_PROTOCOLS {
                     buffer.end();
-                } else if !buffer.end_request() {
+                } else if !buffer.end_request()
+                    || self.connection.tie.is_between_transactions() && self.closing.is_cancelled()
+                {
                     self.connection.tie.undo();
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                 }

@@ -3,6 +3,8 @@
 //! Only libSQL's Rust client goes on with its baton after a request has got no reply. It keeps one connection
 //! open from step to step, so a close shows that something has failed. A proxy's close shows nothing, so only
 //! a connection that comes straight from that client, and has been used twice, is tied.
+//! Nor does a close after a cursor show anything: the client does not wait for the end of that reply, so its
+//! next request may open another connection and drop this one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -33,6 +35,8 @@ pub struct Tie {
 
 #[derive(Default)]
 struct State {
+    /// A step has come on it, so its client is that one.
+    is_direct: bool,
     has_served: bool,
     transaction: Option<Box<Transaction>>,
 }
@@ -44,6 +48,7 @@ struct Transaction {
     /// It is [`Mark::Abandoned`] while a step is under way, whose reply may never arrive.
     mark: Mark,
     since: Instant,
+    is_lost_by_a_close: bool,
 }
 
 impl Tie {
@@ -54,7 +59,8 @@ impl Tie {
     /// For a request with this baton. It waits, so as not to overtake the news of its last connection's close.
     pub async fn begin_step(&self, baton: Option<&str>) {
         {
-            let transaction = &mut self.state.lock().transaction;
+            let State { is_direct, transaction, .. } = &mut *self.state.lock();
+            *is_direct = true;
             transaction.take_if(|it| Some(&*it.baton) != baton);
             transaction.iter_mut().for_each(|it| it.mark = Mark::Abandoned);
         }
@@ -65,14 +71,28 @@ impl Tie {
     }
 
     /// For a reply, with the baton of the transaction that it leaves open.
-    pub fn end_step(&self, account: &Account, caller: Caller, baton: Option<&str>) {
+    pub fn end_step(
+        &self,
+        account: &Account,
+        caller: Caller,
+        baton: Option<&str>,
+        endpoint: Endpoint,
+    ) {
         let state = &mut *self.state.lock();
         let has_served = std::mem::replace(&mut state.has_served, true);
-        state.transaction = baton.filter(|_| has_served).map(|baton| {
+        let is_lost_by_a_close = has_served && endpoint != Endpoint::Cursor;
+        state.transaction = baton.map(|baton| {
             let (account, baton, since) = (account.clone(), baton.to_owned(), Instant::now());
             // Nothing that happens meanwhile, such as a pause, keeps it from letting go.
             let caller = Caller { admitted: None, ..caller };
-            Box::new(Transaction { account, caller, baton, mark: Mark::Ending, since })
+            Box::new(Transaction {
+                account,
+                caller,
+                baton,
+                mark: Mark::Ending,
+                since,
+                is_lost_by_a_close,
+            })
         });
     }
 
@@ -81,11 +101,20 @@ impl Tie {
         self.state.lock().transaction = None;
     }
 
-    /// A transaction is better finished than lost.
-    pub async fn until_free(&self) {
+    /// If so, a stopping node closes the connection with its reply, before another can begin.
+    pub fn is_between_transactions(&self) -> bool {
+        let state = self.state.lock();
+        state.is_direct && state.transaction.is_none()
+    }
+
+    /// A transaction is better finished than lost. A request that is under way may be beginning one.
+    pub async fn until_free(&self, has_request: impl Fn() -> bool) {
         let until = Instant::now() + PATIENCE;
-        let is_tied =
-            || self.state.lock().transaction.as_ref().is_some_and(|it| it.since.elapsed() < LASTS);
+        let is_tied = || {
+            let State { is_direct, transaction, .. } = &*self.state.lock();
+            *is_direct && has_request()
+                || transaction.as_ref().is_some_and(|it| it.since.elapsed() < LASTS)
+        };
         while is_tied() && Instant::now() < until {
             sleep(LOOK_EVERY).await;
         }
@@ -93,7 +122,11 @@ impl Tie {
 
     pub async fn handle_close(&self, node: &Node) {
         let transaction = self.state.lock().transaction.take();
-        let Some(transaction) = transaction.filter(|it| it.since.elapsed() < LASTS) else { return };
+        let Some(transaction) =
+            transaction.filter(|it| it.is_lost_by_a_close && it.since.elapsed() < LASTS)
+        else {
+            return;
+        };
         let Transaction { account, caller, baton, mark, .. } = *transaction;
         let told = CancellationToken::new();
         self.notices.0.lock().insert(baton.clone(), told.clone());

@@ -22,8 +22,6 @@ use crate::base::problem::Problem;
 use crate::base::reply::{JSON, ROOST_TXID, Reply, json_reply, reply};
 
 const JSON_LINES: &str = "application/x-ndjson";
-/// A client that leaves the rest of a cursor's reply unread closes its connection, unless all of it has arrived.
-const ONE_PACKET_BYTES: usize = 1 << 10;
 
 impl Routes {
     pub async fn hrana(
@@ -91,11 +89,8 @@ impl Routes {
         attempt.end();
         let answer = answer?;
         if is_direct {
-            let is_read_whole =
-                endpoint != Endpoint::Cursor || answer.body.len() <= ONE_PACKET_BYTES;
-            let baton = is_read_whole.then(|| glimpse_baton(&answer.body)).flatten();
-            let baton = baton.filter(|baton| baton_holds_connection(baton));
-            connection.tie.end_step(account, access.caller(), baton);
+            let baton = glimpse_baton(&answer.body).filter(|baton| baton_holds_connection(baton));
+            connection.tie.end_step(account, access.caller(), baton, endpoint);
         }
         let mut reply = answered(content_type, &holder, answer, is_step)?;
         if wants_route && let Some(nodes) = self.node.way_to(name) {
@@ -115,7 +110,7 @@ impl Routes {
         match (Course::of(&body) == Course::Step).then(|| Ending::of_body(&body)).flatten() {
             Some(Ending::Commit(_)) => Ok((without_ending_mark(body), charge)),
             Some(Ending::Rollback(_)) => Ok((body, charge)),
-            Some(Ending::Script | Ending::Begin) | None => {
+            Some(Ending::Script | Ending::Partial(_) | Ending::Begin) | None => {
                 self.node.count_request(account).await?;
                 Ok((body, charge))
             }
