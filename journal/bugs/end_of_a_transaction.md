@@ -48,7 +48,10 @@ An independent tester found eight faults in the fix. Five are mended, each with 
 | `stop_cuts_young_transaction` | A stopping node closed a connection just behind a new `BEGIN`. | It closes it with the reply that ends a transaction. |
 | `false_commit_escapes_rate` | A made-up baton in another field passed for a transaction's. | The baton must be the request's own. A forged one is still not counted, but is refused before any database is woken. |
 
-One is a cost that stays: through a proxy, a stopping node gives a transaction no time, since it cannot tell whether that has gone on through another node. The other two are below.
+Why no other close is a sound client's, by hyper 0.14's source: the end of a pipeline's reply is held back until its connection is in the pool again, so the next request takes it at once, and no second one is raced against it.
+That holds for one stream to a pool, as in Python and npm. The Rust crate's `Transaction` shares a pool with other streams, so it is not tied. With this, 20,000 transactions with reads lost none.
+
+One find is a cost that stays: through a proxy, a stopping node gives a transaction no time, since it cannot tell whether that has gone on through another node. The other two are below.
 
 ## What remains, and why
 
@@ -59,6 +62,6 @@ The same holds for a direct connection that breaks with no packet reaching the d
 The program does see the error. So the manual has it replace its connection, and `fault_at_every_step CLIENT advised` tests that. `fault_at_every_step npm proxied` is expected to fail.
 
 **A write that outruns the news.** The door tells the owner of a close afterwards, and only requests through the same door wait for that. A program that goes straight on got its write in first in 7 of 80 tries through another door, and in 1 of 80 through the same.
-The owner could ask the former door about the connection, with a new message between nodes. That would narrow the race and not end it, since the door may not yet have read the close. `fault_at_every_step` lets the node see the close first.
+The owner could ask the former door about the connection, with a new message between nodes. That would narrow the race and not end it, since the door may not yet have read the close. `next_write_outruns_the_close` shows it, by chance. `fault_at_every_step` tests the other order.
 
 **One more error.** When the door or the connection is lost, the same two histories look alike, and the fleet chooses to refuse. So after a `COMMIT` that never arrived, a pool's next user gets `TRANSACTION_LOST` once.

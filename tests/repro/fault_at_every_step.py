@@ -134,7 +134,7 @@ class Case:
         if self.fault in ("suspension", "rate"):
             rule("DELETE", f"/tenants/{self.name}/" + ("quota" if self.fault == "rate" else "suspension"))
         elif self.fault in ("lost request", "lost reply"):
-            time.sleep(0.5)  # The node learns of the close before the client does.
+            time.sleep(0.5)  # The node learns of the close first. The other order is an open bug: next_write_outruns_the_close.py.
         self.calm.release()
 
     def relay(self, client):

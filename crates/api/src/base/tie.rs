@@ -4,16 +4,17 @@
 //! open from step to step, so a close shows that something has failed. A proxy's close shows nothing, so only
 //! a connection that comes straight from that client, and has been used twice, is tied.
 //! Nor does a close after a cursor show anything: the client does not wait for the end of that reply, so its
-//! next request may open another connection and drop this one.
+//! next request may open another connection and drop this one. Streams that run side by side on one pool can do
+//! the same to each other, so the Rust crate's `Transaction`, whose stream ends with it anyway, is never tied.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roost_hrana::Endpoint;
 use roost_hrana::ending::Mark;
-use roost_node::{Account, Caller, Node, Request};
+use roost_hrana::{Endpoint, glimpse_baton};
+use roost_node::{Account, Caller, Node, Request, baton_holds_connection};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -38,6 +39,8 @@ struct State {
     /// A step has come on it, so its client is that one.
     is_direct: bool,
     has_served: bool,
+    /// It has carried all of the present transaction, which is on the stream of the client's `Connection`.
+    may_tie: bool,
     transaction: Option<Box<Transaction>>,
 }
 
@@ -56,12 +59,16 @@ impl Tie {
         Self { notices, state: Mutex::default() }
     }
 
-    /// For a request with this baton. It waits, so as not to overtake the news of its last connection's close.
-    pub async fn begin_step(&self, baton: Option<&str>) {
+    /// For a request with this body. It waits, so as not to overtake the news of its last connection's close.
+    pub async fn begin_step(&self, body: &[u8]) {
+        let baton = glimpse_baton(body);
         {
-            let State { is_direct, transaction, .. } = &mut *self.state.lock();
+            let State { is_direct, may_tie, transaction, .. } = &mut *self.state.lock();
             *is_direct = true;
             transaction.take_if(|it| Some(&*it.baton) != baton);
+            if transaction.is_none() {
+                *may_tie = !baton.is_some_and(baton_holds_connection) && !begins_own_stream(body);
+            }
             transaction.iter_mut().for_each(|it| it.mark = Mark::Abandoned);
         }
         let notice = baton.and_then(|baton| self.notices.0.lock().get(baton).cloned());
@@ -80,7 +87,7 @@ impl Tie {
     ) {
         let state = &mut *self.state.lock();
         let has_served = std::mem::replace(&mut state.has_served, true);
-        let is_lost_by_a_close = has_served && endpoint != Endpoint::Cursor;
+        let is_lost_by_a_close = has_served && state.may_tie && endpoint != Endpoint::Cursor;
         state.transaction = baton.map(|baton| {
             let (account, baton, since) = (account.clone(), baton.to_owned(), Instant::now());
             // Nothing that happens meanwhile, such as a pause, keeps it from letting go.
@@ -144,5 +151,39 @@ impl Tie {
         // It is refused if the transaction has ended or gone on.
         _ = timeout(PATIENCE, node.request(request)).await;
         self.notices.0.lock().remove(&baton);
+    }
+}
+
+/// `Connection::transaction` sends one of these. Any other statement is printed anew, with a semicolon.
+fn begins_own_stream(body: &[u8]) -> bool {
+    let start = &body[..body.len().min(256)];
+    [r#""BEGIN DEFERRED""#, r#""BEGIN IMMEDIATE""#, r#""BEGIN EXCLUSIVE""#, r#""BEGIN READONLY""#]
+        .iter()
+        .any(|sql| start.windows(sql.len()).any(|it| it == sql.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_transaction_on_the_connections_own_stream_is_lost_by_a_close() {
+        let account = Account::own(&"db".parse().unwrap());
+        let is_lost = |begin: &str, last: Endpoint| {
+            let tie = Tie::new(Arc::default());
+            for (body, baton, endpoint) in [
+                (json!({ "baton": null, "sql": begin }), "a", Endpoint::PipelineV3),
+                (json!({ "baton": "a" }), "b", last),
+            ] {
+                tie.begin_step(body.to_string().as_bytes()).now_or_never().unwrap();
+                tie.end_step(&account, Caller::ANY_WRITER, Some(baton), endpoint);
+            }
+            tie.state.into_inner().transaction.unwrap().is_lost_by_a_close
+        };
+        assert!(is_lost("BEGIN IMMEDIATE;", Endpoint::PipelineV3));
+        assert!(!is_lost("BEGIN IMMEDIATE;", Endpoint::Cursor));
+        assert!(!is_lost("BEGIN IMMEDIATE", Endpoint::PipelineV3));
     }
 }

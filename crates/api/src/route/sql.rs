@@ -67,7 +67,7 @@ impl Routes {
             return Err(Problem::Surplus);
         }
         if is_direct {
-            Box::pin(connection.tie.begin_step(glimpse_baton(&body))).await;
+            Box::pin(connection.tie.begin_step(&body)).await;
         }
         let body = if finite_floats { with_finite_floats(body) } else { body };
         let body = if drops_errors { with_drops_errors(body) } else { body };
