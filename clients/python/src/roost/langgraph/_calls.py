@@ -50,11 +50,12 @@ class Record(NamedTuple):
     """It differs from an equal call of a parallel branch only in what no record can hold."""
     origin: str = ""
     """A digest of its tool's input and, in a parallel branch, of what its function has captured."""
+    task: str = ""
+    """The id of its `@task`. A record is stored as a list, so a new field goes at the end."""
     edits: Mapping[str, str] = {}
     """A digest of each field that it was given by name, and that had changed in place."""
     are_edits_own: bool = False
     """No call and no earlier attempt can have made them."""
-    task: str = ""
 
 
 class Call(NamedTuple):
@@ -167,8 +168,8 @@ class Calls:
                 call.tool,
                 is_ambiguous,
                 call.origin,
-                edits,
-                are_own,
+                edits=edits,
+                are_edits_own=are_own,
             )
             if self._is_order_unknown(tally, record) and not self._may_swap(record):
                 raise _in_doubt(names[0], "parallel branches gave it the same arguments")

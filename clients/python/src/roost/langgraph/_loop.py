@@ -387,7 +387,7 @@ class _Loop(PregelLoop):
             elif task:
                 cast(GuardedProc, task.proc).outer = caller
                 configurable = task.config["configurable"]
-                record = rider._replace(value=[*rider.value[:-1], task.id])
+                record = rider._replace(value=[*Record(*rider.value)._replace(task=task.id)])
                 configurable[RIDERS_KEY] = (*configurable.get(RIDERS_KEY, ()), record)
                 if Record(*record.value).is_ambiguous:
                     # It puts its twins' results in doubt, even if it never has one of its own.

@@ -18,8 +18,10 @@ Write: TypeAlias = tuple[str, Any]
 
 # With its number in its step, this makes the task id of a `Row`.
 COMMAND = "command:"
-# The task id of a call's record begins with this. That of a `@task` ends with the id of its task.
+# The task id of a call's record begins with this.
 CALL = "call:"
+# Where such a record has the id of its `@task`.
+_TASK_AT = 7
 # In the config of a save: the `Rider`s that go in its transaction.
 RIDERS_KEY = "__pregel_roost_riders"
 # In the config of a checkpoint's save: it is a new revision of the stored checkpoint of that id.
@@ -78,7 +80,7 @@ def asked_in(writes: Sequence[PendingWrite]) -> set[str]:
 
     A `@task`'s question is shown only once its node has passed it on, which is another save.
     """
-    called = {it[-1] for key, _, it in writes if key.startswith(CALL)}
+    called = {it[_TASK_AT] for key, _, it in writes if key.startswith(CALL)}
     statuses = read_task_statuses(it for it in writes if it[0] not in called).values()
     return {it.id for status in statuses for it in status.pending_interrupts}
 
