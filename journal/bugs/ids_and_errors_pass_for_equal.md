@@ -19,10 +19,15 @@ In Python it also holds for records of two classes with equal fields, inside a m
 
 **What is left.**
 
-- Messages that are not in the state. Here no saver can be right for all programs. The script's node makes `HumanMessage("Hello", id="m0")`, and then `"m1"`, and must be refused. The node of `test_what_differs_between_the_runs_of_a_sound_node_is_no_change` makes the very same two values, and must go on. We keep the second, since every model's reply and many programs' messages have a new id in each run.
+- Messages that are not in the state. For one that a node has just made, no saver can be right for all programs. The script's node makes `HumanMessage("Hello", id="m0")`, and then `"m1"`, and must be refused. The node of `test_what_differs_between_the_runs_of_a_sound_node_is_no_change` makes the very same two values, and must go on. We keep the second, since every model's reply and many programs' messages have a new id in each run.
 - An update that removes the first of two equal messages gives its rank to the second, which [can also refuse a question](trim_changes_equal_message.md).
 - An error's fields in a question. The thread stores and shows only the error's text, and a question's id has no room for a second digest. In a call, those of an error that holds more than plain values.
 - The classes of records that load as dicts.
+
+**Left to try.** An independent reader found two gaps in these arguments:
+
+- The first holds only for messages that are made anew. Those of a task's saved result have the same ids in every run, so they could count as the state's do.
+- The reasons for an error's fields are limits of this design, and no proof. A question could be stored with a second digest, and an error that holds more than plain values could count by those that are plain.
 
 **Test.** `test_langgraph_given.py` and `given.test.ts` have what is fixed. `tests/repro/ids_and_errors_pass_for_equal.py`, with `error` and `js`, is expected to fail. No script has the records.
 

@@ -5,9 +5,11 @@
 **How it shows.** A node asks about a mapping, or passes it to a task. When it is resumed the mapping has the same items in another order, and gets the first one's answer or result.
 That is wrong where the order matters, as when the answer is "the first".
 
-**Cause.** Both savers' digests leave the order out, as Python's equality does. To count it would refuse a sound program that fills a mapping as its parallel calls end.
+**Cause.** Both savers' digests leave the order out, as the equality of Python's dicts does. To count it would refuse a sound program that fills a mapping as its parallel calls end.
 
-**Why it stays.** No saver can be right for all programs. `dict.fromkeys(a_set)` has another order in the process that resumes, and means nothing by it. A node that sorts its options anew can give the very same two mappings.
+**Why it stays.** For a plain dict, no saver can be right for all programs. `dict.fromkeys(a_set)` has another order in the process that resumes, and means nothing by it. A node that sorts its options anew can give the very same two mappings.
 A refusal would mend the second, and stop the first at every resume, though only in production, where another process resumes. `test_what_differs_between_the_runs_of_a_sound_node_is_no_change` and its twin in `given.test.ts` pin the first.
+
+**Left to try.** An independent reader found that this argument does not hold for an `OrderedDict`, whose equality counts its order. Its digest could count that too.
 
 **Test.** `tests/repro/ids_and_errors_pass_for_equal.py` with `order`, and with `js` too, is expected to fail. The control adds a plain field that differs.
