@@ -110,6 +110,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) (fixed in part) |
 | [revocation_takes_7_s](revocation_takes_7_s.md) | security (D77) | A node that missed the announcement honours a revoked token |
+| [same_edit_refuses_answer](same_edit_refuses_answer.md) | needless refusal | A node that makes the same edit in place is refused after an update of that field |
 | [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
@@ -155,6 +156,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (guarded) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
+| [update_hides_last_answer](update_hides_last_answer.md) | wrong answer | After an update with no answer, the last answer's repeat counted as a new one (fixed in part) |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [used_baton_runs_again](used_baton_runs_again.md) | wrong answer | Outside a transaction, a repeat under a used baton applies twice |
 | [vacuum_gives_no_room_back](vacuum_gives_no_room_back.md) | broken promise (D75) | `VACUUM` fails above 64 MiB |

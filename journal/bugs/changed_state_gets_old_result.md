@@ -7,7 +7,7 @@
 **Cause.** A call also matches by a digest that has names in place of its caller's state, so that an update of the thread does not refuse it. That digest took a state which the node had changed for the one that it was given.
 
 **Fix.** Each task notes its input's parts before it begins. A call's record has a digest of each field that has since been set, removed or edited at any depth, and a resume that matches by names must have made the same changes.
-So the same change beside a `Command`'s update still matches, and another change gets `CALL_CHANGED`.
+So the same change beside a `Command`'s update of another field still matches, and another change gets `CALL_CHANGED`. So, needlessly, does [the same change of an updated field](same_edit_refuses_answer.md).
 
 **What failed.** At first the changes were part of the digest itself. That [charged twice in a retry](retry_repeats_task_after_edit.md), and [refused a node for another's edit](others_edit_refuses_answer.md). Nothing says who has edited an object, or whether a retry means what it finds there.
 

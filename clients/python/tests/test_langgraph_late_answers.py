@@ -192,3 +192,43 @@ def test_a_copy_that_a_prune_has_made_unknown_brings_no_update_after_an_edit(
     with pytest.raises(roost.Conflict, match="THREAD_CHANGED"):
         graph.invoke(answer, config)
     assert graph.get_state(config).values["log"] == ["note", "edit"]
+
+
+PRUNE_FORGETS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/update_hides_last_answer.md"
+)
+
+
+@pytest.mark.parametrize("beside", ["nothing", "plain", "by id"])
+@pytest.mark.parametrize(
+    "then",
+    ["", "edit", "prune", "step", "step edit", pytest.param("step prune", marks=PRUNE_FORGETS)],
+)
+def test_an_update_hides_no_answer_from_its_repeat(
+    client: roost.Client, name: str, beside: str, then: str
+) -> None:
+    def load(_: Any) -> None:
+        if click < (1 if "step" in then else 2):
+            raise ConnectionError
+
+    def pay(_: Any) -> Any:
+        if click < 2:
+            raise ConnectionError
+        return {"log": [interrupt("pay?")]}
+
+    saver, config = RoostSaver(client), thread(name)
+    graph = chain(lambda _: interrupt("quote?") and None, load, pay).compile(saver)
+    [asked] = graph.invoke({"log": []}, config)["__interrupt__"]
+    yes: Any = Command(resume="yes", update={"log": ["note"]})
+    answer = {"plain": "yes", "by id": {asked.id: "yes"}}.get(beside)
+    mend: Any = Command(resume=answer, update={"log": ["mend"]})
+    for click, given in enumerate([yes, mend, yes]):
+        with contextlib.suppress(ConnectionError):
+            graph.invoke(given, config)
+        if click == 1 and "edit" in then:
+            graph.update_state(config, {"log": []}, "node1" if "step" in then else "node0")
+        if click == 1 and "prune" in then:
+            saver.prune([name])
+    state = graph.get_state(config)
+    assert state.values["log"] == ["note", "mend"]
+    assert [it.value for it in state.interrupts] == ["pay?"]

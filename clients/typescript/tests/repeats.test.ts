@@ -3,6 +3,7 @@
 import { Command, interrupt, START, StateGraph } from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
 import { asker, type Log, newThread, State } from "./graphs.js";
+import { knownBug } from "./known-bugs.js";
 import { checkpointer } from "./shared-saver.js";
 
 type Thread = ReturnType<typeof newThread>;
@@ -81,6 +82,50 @@ test("nor does one that came again with a correction before the edit", async () 
     __interrupt__: [{ value: "And this?" }],
   });
 });
+
+test.for([
+  "update",
+  "update update",
+  "update edit",
+  "byId",
+  "byId edit",
+  "plain edit",
+  "edit update",
+])("nor does one that comes again after this has failed too: %s", async (between) => {
+  let isDown = true;
+  const next = () => {
+    if (isDown) throw new Error("down");
+    return { log: [interrupt<string, string>("And this?")] };
+  };
+  const [graph, thread] = [askThen(next).compile({ checkpointer }), newThread()];
+  const answer = () => graph.invoke(new Command({ resume: "yes", update }), thread);
+  const [{ resume }, log] = [(await asked(graph, thread))() as Command, ["note", "yes"]];
+  await expect(answer()).rejects.toThrow("down");
+  for (const [at, what] of between.split(" ").entries()) {
+    const mend = { log: [`mend ${at}`] };
+    const command = new Command({ resume: { byId: resume, plain: "yes" }[what], update: mend });
+    if (what === "edit") await graph.updateState(thread, mend, "think");
+    else await expect(graph.invoke(command as never, thread)).rejects.toThrow("down");
+    log.push(...mend.log);
+  }
+  isDown = false;
+  expect(await answer()).toMatchObject({ log, __interrupt__: [{ value: "And this?" }] });
+});
+
+knownBug(
+  "an answer's update counts once after another has begun its own step again",
+  /to have a length of 1 but got 2/,
+  async () => {
+    const load = vi.fn(async () => ({})).mockRejectedValueOnce(new Error("down"));
+    const builder = new StateGraph(State).addNode("ask", () => interrupt("Go on?") && load());
+    const [graph, thread] = [builder.addEdge(START, "ask").compile({ checkpointer }), newThread()];
+    const answer = () => graph.invoke(new Command({ resume: "yes", update }), thread);
+    await graph.invoke({}, thread);
+    await expect(answer()).rejects.toThrow("down");
+    await graph.invoke(new Command({ update: { log: ["mend"] } }), thread);
+    expect((await answer()).log.filter((it) => it === "note")).toHaveLength(1);
+  },
+);
 
 test("but at a breakpoint the same plain answer is a new one", async () => {
   const next = () => ({ log: [interrupt<string, string>("And this?")] });

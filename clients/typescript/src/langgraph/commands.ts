@@ -148,14 +148,21 @@ export class Commands {
   /** The last row with an answer, of the steps that have led here since an input. */
   async #ledHere(): Promise<Row | undefined> {
     if (this.#loop.addressedCheckpointSuperseded || this.rows.some((it) => it.over)) return;
-    let isBegunAgain = isEdit(this.#loop.checkpointMetadata);
-    for await (const step of ancestors(this.#loop, (it) => it?.source === "loop" || isEdit(it))) {
+    let child: Parameters<typeof isEdit>[0] = this.#loop.checkpointMetadata;
+    let isBegunAgain = true;
+    for await (const step of ancestors(this.#loop, () => true)) {
       const writes = step.pendingWrites ?? [];
       const rows = [...rowsOf(writes).values()];
-      // An edit of a step that has asked, paused or had an answer makes the next answer a new one.
-      if (isBegunAgain && (!rows.every(isCorrection) || openQuestions(writes, []).length > 0))
-        return;
-      isBegunAgain &&= isEdit(step.metadata);
+      // LangGraph saves an update with no answer as an input, but amid a turn it is an edit.
+      const latest = rows.at(-1);
+      const isUpdate = child?.source === "input" && latest?.nodes && isOnlyUpdate(latest);
+      if (isEdit(child) || isUpdate) {
+        // An edit of a step that has asked, paused or had an answer makes the next answer a new one.
+        if (isBegunAgain && (!rows.every(bringsNoAnswer) || openQuestions(writes, []).length > 0))
+          return;
+      } else if (child?.source === "loop") isBegunAgain = false;
+      else return;
+      child = step.metadata;
       const last = rows.findLast((it) => answersOf(it).length > 0);
       if (last) return last;
     }
@@ -173,8 +180,12 @@ export class Commands {
       const own = rows.findLast((it) => it.reach || Object.keys(it.answers).length > 0);
       // A run that went on with this answer may have failed in a later step.
       const last = own ?? (await this.#ledHere());
-      if (last && answersOf(last).every((it) => isSame(it, answer)))
-        return [{ ...row, questions: last.questions }, own ? rows : [last, ...rows]];
+      if (last && answersOf(last).every((it) => isSame(it, answer))) {
+        // If that one was itself a repeat, the first copy's update is further back.
+        const isRepeat = bringsNoAnswer(last) && last.questions.length > 0;
+        const older = (isRepeat && (await this.#graph.earlierRows?.())) || [];
+        return [{ ...row, questions: last.questions }, own ? rows : [...older, last, ...rows]];
+      }
       if (own) throw answerInUse();
       return [{ ...row, reach: "next" }, rows];
     }
@@ -420,9 +431,13 @@ function emptyRow(): Row {
   };
 }
 
-/** Whether it has only repeated an earlier step's plain answer, with a new update. */
-function isCorrection({ plain, answers, reach, over }: Row): boolean {
-  return plain.length > 0 && Object.keys(answers).length === 0 && !reach && !over;
+/** Whether it has only brought an update, alone or with the repeat of an earlier step's answer. */
+function bringsNoAnswer({ answers, reach, over }: Row): boolean {
+  return Object.keys(answers).length === 0 && !reach && !over;
+}
+
+function isOnlyUpdate(row: Row): boolean {
+  return bringsNoAnswer(row) && row.plain.length === 0 && row.questions.length === 0;
 }
 
 function answersOf({ plain, answers }: Row): unknown[] {

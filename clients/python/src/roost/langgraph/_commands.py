@@ -109,9 +109,10 @@ class Commands:
         if self._is_replay():
             return Row(plain=[answer], reach="next")
         # If its run has gone on to this step and not paused here, it is sent again after a fault.
-        before = None if self.rows or (past.last and past.last.over) else past.last
-        if self.rows and all(it.is_correction for it in self.rows.values()):
-            before = self.rows[max(self.rows)]
+        own = [it for it in self.rows.values() if not it.is_only_update]
+        before = None if own or (past.last and past.last.over) else past.last
+        if own and all(it.is_correction for it in own):
+            before = own[-1]
         last = self._last_answer() or before
         if last and any(is_same(answer, it) for it in [*last.plain, *last.answers.values()]):
             return Row(last.questions, plain=[answer])
@@ -175,7 +176,7 @@ class Commands:
             # It leaves its question open, so nothing tells its repeat from a second update.
             return False
         rows = [it for it in self.rows.values() if is_by_id(answer) or not it.over]
-        if is_by_id(answer):
+        if is_by_id(answer) or (row.is_correction and row.questions):
             rows += [*past.edited, *past.finished]
         elif answer is not None and past.last and not row.reach:
             rows.append(past.last)

@@ -150,9 +150,9 @@ class Reader:
     def _past(self, stored: Stored, is_edit: bool) -> Plan[Past]:
         args: list[Value] = [stored.ns, stored.id, COMMAND, NULL_TASK_ID, earlier.MARK, is_edit]
         results = yield from or_empty(read(self._database, [(sql.PAST, args)]), [])
-        past, sources = Past(), set[str]()
+        past, sources, is_last_known = Past(), set[str](), False
         for kind, metadata, path, task, channel, *packed in itertools.chain(*results):
-            if sources <= _EDITS or not (past.edited or past.finished or "input" in sources):
+            if sources <= _EDITS or not (is_last_known or "input" in sources):
                 sources.add(self._unpack(kind, metadata).get("source"))
             if path == sql.FINISHED:
                 sources.add("loop")
@@ -164,8 +164,9 @@ class Reader:
             elif task:
                 row = CommandRow(**self._unpack(*packed))
                 is_begun_again = sources <= _EDITS and not row.is_correction
-                if not (past.edited or past.finished or past.asked or is_begun_again):
+                if not (is_last_known or row.is_only_update or past.asked or is_begun_again):
                     past.last = None if "input" in sources else row
+                is_last_known |= not row.is_only_update
                 (past.edited if sources <= _EDITS else past.finished).append(row)
         return past
 

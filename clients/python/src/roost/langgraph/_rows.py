@@ -69,6 +69,11 @@ class Row:
         """Whether it has only repeated an earlier step's plain answer, with a new update."""
         return bool(self.plain) and not (self.answers or self.reach or self.over)
 
+    @property
+    def is_only_update(self) -> bool:
+        """Whether it has brought no answer, and so leaves the turn's last one as it was."""
+        return not (self.plain or self.answers or self.reach or self.over)
+
 
 def rows_in(writes: Iterable[PendingWrite]) -> dict[int, Row]:
     found = ((key.removeprefix(COMMAND), it) for key, _, it in writes if key.startswith(COMMAND))

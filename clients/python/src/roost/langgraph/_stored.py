@@ -24,7 +24,8 @@ class Past:
     """The last questions of the steps that those edits have begun again."""
     finished: list[CommandRow] = field(default_factory=list)
     last: CommandRow | None = None
-    """The latest of the turn, unless edits have begun a step again that had one or had asked."""
+    """The latest of the turn that is not only an update, unless edits have begun a step again that
+    had one or had asked."""
     marks: list[str] = field(default_factory=list)
     """Those of an earlier release."""
 
