@@ -19,3 +19,5 @@ The salt cannot come from the baton and the body alone: two processes that were 
 **What no fix can reach.** A close writes nothing to the bucket. So the next owner finds the same bucket whether a stream was closed or left open, and in the second case its baton must work. The only way out is a commit for every close, also for read-only tokens.
 
 **Tests.** `used_baton_runs_again` and `hrana_departs_from_spec` are expected to fail.
+
+The attempt is [a patch](../used-baton.patch) on `0a6a0d69`.
