@@ -19,6 +19,13 @@ The recovery of the tree had also turned two links to `clippy.toml` into plain f
 Each step now has a time limit, and a run's last ten lines name each failed step with its first causes.
 The check of history accepts `UNCHECKED` beside running nodes, as the manual allows, and demands a clean `verify` of the stopped fleet too. A reviewer called the first half looser and the second strict.
 
+## The first full run
+
+`0a6a0d69` took 41 minutes on 24 cores, beside other work on the other eight. It failed one step, `python`, on two unused imports in a new script; with those gone, that step passed by itself.
+In `faults` the longest wait was 16.2 s, and in `promises` 13.8. The fleet of `aa27ec44` was upgraded under load with no violation. `breaks` took 874 s, where its miss had taken 3,020.
+
+The run is not yet down to 30 minutes. The steps that judge by time need 3,500 s on eight cores each, and begin only after the plain scripts, which begin after the clients' tests.
+
 ## What testers ran
 
 | part | what held | finds |
@@ -33,7 +40,7 @@ The check of history accepts `UNCHECKED` beside running nodes, as the manual all
 | The fixes of those finds, but for the last row's | 150 transactions shared by threads | 5 |
 
 None of the first three lost an acknowledged write on a node. Most of the later 30 finds were regressions of that day's fixes, each of which had passed its author's tests.
-Nobody tried the last changes: the second form of the end of a transaction, the beat that tells a pause, and the savers' third round.
+Nobody tried the last changes: the beat that tells a pause, and the savers' third round. The second form of the end of a transaction had a tester for nine minutes.
 
 ## Leads with no script
 
