@@ -40,7 +40,8 @@ The run is not yet down to 30 minutes. The steps that judge by time need 3,500 s
 | The fixes of those finds, but for the last row's | 150 transactions shared by threads | 5 |
 
 None of the first three lost an acknowledged write on a node. Most of the later 30 finds were regressions of that day's fixes, each of which had passed its author's tests.
-Nobody tried the last changes: the beat that tells a pause, and the savers' third round. The second form of the end of a transaction had a tester for nine minutes.
+Nobody tried the last changes: the beat that tells a pause, and the savers' third round. The second form of the end of a transaction had a tester for only five minutes, who found no error in 57,000 transactions with no fault.
+That tester found its two adapted scripts as strict about data, and looser about recovery. One allows the `TRANSACTION_LOST` that the manual names, and the other's 25 tries are now 8. Since no rate refuses a `COMMIT`, `refused_commit_applies_later` still lacks a variant with a suspension.
 
 ## Leads with no script
 
