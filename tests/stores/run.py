@@ -26,6 +26,9 @@ NAME = "roost"
 START_LIMIT_S = 120
 # Below those of the other tests, and those that the kernel gives to whoever asks for any.
 PORTS = itertools.count(9200)
+# Azurite is one thread, which answers about 600 requests a second on a core of its own. Nodes that took it for
+# a cloud's store would each send it 512 writes at once as they join, and a copy of each that seems late.
+ONE_THREADS_WRITES_PER_S = "150"
 
 
 @contextlib.contextmanager
@@ -102,6 +105,7 @@ def azurite(program, directory):
             "ROOST_TEST_ENDPOINT": endpoint,
             "AZURE_STORAGE_ACCOUNT_NAME": NAME,
             "AZURE_STORAGE_ACCOUNT_KEY": key_text,
+            "ROOST_BUCKET_WRITES_PER_S": ONE_THREADS_WRITES_PER_S,
         }
 
 

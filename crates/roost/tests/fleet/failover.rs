@@ -6,7 +6,7 @@ use futures::future::join_all;
 use roost_bucket::{Callers, Fault};
 use rustix::process::Signal;
 
-use crate::harness::{Db, Fleet, until};
+use crate::harness::{Db, Fleet, Ownership, until};
 
 async fn epoch(db: &Db) -> u64 {
     db.run(&["SELECT roost_epoch()"]).await[0].parse().unwrap()
@@ -36,9 +36,8 @@ async fn everything_survives_the_loss_of_all_nodes_and_disks() {
 async fn writes_survive(stop: impl AsyncFnOnce(&mut Fleet, usize)) {
     let mut fleet = Fleet::start(3).await;
     fleet.db(0, "a").create_notes().await;
-    let (owner, other) = fleet.owner_and_other("a").await;
+    let Ownership { owner, other, epoch: old_epoch, .. } = fleet.ownership("a").await;
     let db = fleet.db(other, "a");
-    let old_epoch = epoch(&db).await;
 
     let (acknowledged, done) = (RefCell::new(Vec::new()), Cell::new(false));
     let write = async |writer| {
@@ -88,8 +87,9 @@ async fn writes_survive_a_drain_of_their_owner() {
 async fn an_owner_that_thaws_after_a_takeover_never_answers_from_its_old_state() {
     let fleet = Fleet::start(3).await;
     fleet.db(0, "a").create_notes().await;
-    let (owner, other) = fleet.owner_and_other("a").await;
-    let old_epoch = epoch(&fleet.db(owner, "a")).await;
+    let Ownership { owner, other, epoch: old_epoch, term } = fleet.ownership("a").await;
+    // The owner has just answered from the state that is about to become old.
+    assert!(epoch(&fleet.db(owner, "a")).await >= old_epoch);
     fleet.freeze(owner);
     let insert = fleet.db(other, "a").call(&["INSERT INTO notes VALUES ('new')"]).key("k");
     until("a takeover", async || insert.send().await.status == 200).await;
@@ -101,11 +101,14 @@ async fn an_owner_that_thaws_after_a_takeover_never_answers_from_its_old_state()
         fleet.signal(owner, Signal::CONT);
     };
     assert_eq!(tokio::join!(stale.notes(), thaw).0, ["new"]);
+    // On a slow store it may have lost other terms too.
     let rejoined = async || {
-        let view = fleet.get(owner, "/fleet").await.json();
-        view["terms_lost"] == 1 && view["term"].is_string()
+        let (view, lost) = (fleet.get(owner, "/fleet").await.json(), fleet.terms_lost(owner));
+        let has_new_term = view["term"].is_string() && !lost.contains(&view["term"]);
+        has_new_term && lost.contains(&term) && view["terms_lost"] == lost.len()
     };
     until("the old owner to start afresh", rejoined).await;
+    assert_eq!(fleet.terms_lost(owner).iter().filter(|&lost| *lost == term).count(), 1);
 }
 
 #[tokio::test]

@@ -24,6 +24,11 @@ async fn survey(fleet: &Fleet, node: usize) -> Value {
     fleet.get(node, "/fleet?load&history=600").await.json()
 }
 
+/// The newest first.
+async fn takeovers(fleet: &Fleet, node: usize) -> Vec<Value> {
+    survey(fleet, node).await["takeovers"].as_array().unwrap().clone()
+}
+
 #[tokio::test]
 async fn each_request_is_counted_once_where_it_came_in_and_once_where_it_ran() {
     let fleet = Fleet::start(2).await;
@@ -60,28 +65,43 @@ async fn a_frozen_node_holds_up_no_survey_and_every_node_can_say_why_it_was_take
     };
     until("all to serve", async || states(survey(&fleet, 0).await) == ["serving"; 3]).await;
 
+    // A busy machine can add takeovers of its own, so each is known by its term.
+    let term = fleet.term_id(2).await;
     fleet.freeze(2);
     let frozen = states(survey(&fleet, 0).await);
     assert!(frozen.get(2).is_none_or(|state| state == "silent"), "{frozen:?}");
-    let is_finished = async |node| survey(&fleet, node).await["takeovers"][0]["took_ms"].is_u64();
+    let is_finished = async |node| {
+        takeovers(&fleet, node).await.iter().any(|it| it["term"] == term && it["took_ms"].is_u64())
+    };
     until("the takeover", async || is_finished(0).await && is_finished(1).await).await;
-    let takeover = survey(&fleet, 1).await["takeovers"][0].clone();
+    let listed = takeovers(&fleet, 1).await;
+    let [takeover] = Vec::from_iter(listed.iter().filter(|it| it["term"] == term))[..] else {
+        panic!("{listed:?}");
+    };
     assert_eq!(takeover["node"], "n2");
     let reason = takeover["reason"].as_str().unwrap();
     assert!(["silent", "isolated"].contains(&reason), "{takeover}");
-    assert_eq!(total(&fleet, 0..2, &format!(r#"roost_seals_total{{reason="{reason}""#)).await, 1.0);
+    let alike = listed.iter().filter(|it| it["reason"] == reason && it["by"] != "n2").count();
+    let counted = total(&fleet, 0..2, &format!(r#"roost_seals_total{{reason="{reason}""#)).await;
+    assert_eq!(counted, alike as f64);
 
     fleet.signal(2, Signal::CONT);
-    let says_why = |line: &Value| line["code"] == reason && line["by"] == takeover["by"];
+    let says_why = |line: &Value| {
+        line["term"] == term && line["code"] == reason && line["by"] == takeover["by"]
+    };
     until("the sleeper to log why", async || fleet.log(2).iter().any(says_why)).await;
-    assert_eq!(total(&fleet, [2], "roost_terms_lost_total").await, 1.0);
+    let lost = fleet.terms_lost(2);
+    assert_eq!(lost.iter().filter(|&lost| *lost == term).count(), 1);
+    assert_eq!(total(&fleet, [2], "roost_terms_lost_total").await, lost.len() as f64);
 
+    let drained = fleet.term_id(1).await;
     fleet.signal(1, Signal::TERM);
     assert!(fleet.exits_cleanly(1).await);
     fleet.start_node(1).await;
-    let takeovers = survey(&fleet, 1).await["takeovers"].clone();
-    assert_eq!([&takeovers[0]["reason"], &takeovers[0]["by"]], ["draining", "n1"]);
-    assert_eq!(takeovers[1], takeover);
+    let mut both = takeovers(&fleet, 1).await;
+    both.retain(|it| it["term"] == term || it["term"] == drained);
+    assert_eq!([&both[0]["reason"], &both[0]["by"]], ["draining", "n1"]);
+    assert_eq!(both[1], *takeover);
 }
 
 #[cfg(target_os = "linux")]

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use roost_bucket::{BucketConfig, Server};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -61,6 +62,15 @@ pub struct Fleet {
     pub flags: &'static [&'static str],
     /// Nodes and commands add it to the fleet's prefix as they start.
     pub suffix: &'static str,
+}
+
+/// A database's owner, with the epoch and the term of one and the same claim.
+pub struct Ownership {
+    pub owner: usize,
+    /// The node after the owner.
+    pub other: usize,
+    pub epoch: u64,
+    pub term: Value,
 }
 
 struct Keys {
@@ -162,10 +172,9 @@ impl Fleet {
         let unique = self.directory.path().file_name().unwrap().display();
         let bucket = ("ROOST_BUCKET".into(), format!("{url}/test-{unique}{}", self.suffix));
         let endpoint = env::var("ROOST_TEST_ENDPOINT").map(|url| ("ROOST_ENDPOINT".into(), url));
-        let is_credential =
-            |name: &str| ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|cloud| name.starts_with(cloud));
+        let starts = ["AWS_", "AZURE_", "GOOGLE_", "ROOST_BUCKET_WRITES_PER_S"];
         env::vars()
-            .filter(|(name, _)| is_credential(name))
+            .filter(|(name, _)| starts.iter().any(|start| name.starts_with(start)))
             .chain([bucket, ("ROOST_STORE_IS_CONFIGURED".into(), "true".into())])
             .chain(endpoint)
             .collect()
@@ -244,7 +253,7 @@ impl Fleet {
         process.wait().await.unwrap().success()
     }
 
-    pub fn log(&self, node: usize) -> Vec<serde_json::Value> {
+    pub fn log(&self, node: usize) -> Vec<Value> {
         let log = fs::read_to_string(self.directory.path().join(format!("n{node}.log"))).unwrap();
         let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         whole_lines.map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -259,18 +268,60 @@ impl Fleet {
     }
 
     pub async fn get(&self, node: usize, path: &str) -> Reply {
-        let call = Call::get(self.address(node), path);
-        match &self.keys {
-            Some(keys) => call.token(&keys.admin_token).send().await,
-            None => call.send().await,
-        }
+        self.as_admin(Call::get(self.address(node), path)).send().await
+    }
+
+    /// Waits until the node has one.
+    pub async fn term_id(&self, node: usize) -> Value {
+        let mut term = Value::Null;
+        until("a node to have a term", async || {
+            term = self.get(node, "/fleet").await.json()["term"].take();
+            term.is_string()
+        })
+        .await;
+        term
+    }
+
+    /// The terms of this node that its log says were sealed.
+    pub fn terms_lost(&self, node: usize) -> Vec<Value> {
+        let is_loss = |line: &Value| line["message"] == "this term was sealed; starting afresh";
+        self.log(node).into_iter().filter(is_loss).map(|mut line| line["term"].take()).collect()
     }
 
     /// The database's owner, and the node after it. All nodes must be up.
     pub async fn owner_and_other(&self, name: &str) -> (usize, usize) {
-        let description = self.get(0, &format!("/db/{name}")).await.json();
-        let owner: usize = description["owner"].as_str().unwrap()[1..].parse().unwrap();
-        (owner, (owner + 1) % self.nodes.len())
+        let Ownership { owner, other, .. } = self.ownership(name).await;
+        (owner, other)
+    }
+
+    /// Waits until the database has an owner. A join or a takeover can leave it with none.
+    pub async fn ownership(&self, name: &str) -> Ownership {
+        let describe = async || self.get(0, &format!("/db/{name}")).await.json();
+        let mut found = None;
+        until("the database to have an owner", async || {
+            let first = describe().await;
+            let Some(owner) = first["owner"].as_str() else {
+                self.as_admin(self.db(0, name).call(&["SELECT roost_epoch()"])).send().await;
+                return false;
+            };
+            let (owner, epoch) = (owner[1..].parse().unwrap(), first["epoch"].as_u64().unwrap());
+            let term = self.term_id(owner).await;
+            // Every claim raises the epoch, so the term is the one that made this claim.
+            let second = describe().await;
+            let is_same = second["owner"] == first["owner"] && second["epoch"] == epoch;
+            let other = (owner + 1) % self.size();
+            found = is_same.then_some(Ownership { owner, other, epoch, term });
+            found.is_some()
+        })
+        .await;
+        found.unwrap()
+    }
+
+    fn as_admin(&self, call: Call) -> Call {
+        match &self.keys {
+            Some(keys) => call.token(&keys.admin_token),
+            None => call,
+        }
     }
 
     fn node(&self, node: usize) -> &Node {
