@@ -146,6 +146,7 @@ When you add a file, add its line here.
 - [cold-data](cold-data.md): A commit does little that it need not, and neither prefetching nor huge pages make its cold memory cheaper.
 - [straight-path](straight-path.md): A call is served in named steps. The path is a fifth of a request's CPU, and pages stay in zstd.
 - [ceilings](ceilings.md): The most that one database, one node and one fleet carry.
+- [compressed-peers](compressed-peers.md): Messages between nodes are compressed to a third, but only in a thread's spare time.
 - [host](host.md): Threads, peer connections and the bucket client.
 
 ## Security and operations

@@ -1,4 +1,4 @@
-//! Compression: zstd at its fastest ordinary level, and LZ4 for small commits.
+//! Compression: zstd at its fastest ordinary level, and LZ4 for small commits and messages.
 //!
 //! On a few kilobytes zstd takes three times as long as LZ4, much of it to build tables. That pays
 //! for pages, which stay in the bucket, but not for a commit, which the next checkpoint replaces.
@@ -19,6 +19,10 @@ const TRUSTED_BYTES: u64 = 1 << 20;
 const MAX_WINDOW_LOG: u32 = 23;
 /// Less than zstd's magic number, so the first four bytes say which of the two follows.
 const MAX_LZ4_BYTES: usize = 64 << 10;
+/// A smaller message has too little to gain.
+const LEAST_TRANSIT_BYTES: usize = 256;
+/// From here on zstd's tables cost little, and it leaves a third less than LZ4 for under twice the CPU.
+const ZSTD_TRANSIT_BYTES: usize = 4 << 10;
 
 /// What LZ4 may refer to as if it came before a commit, from format 4 on: the words of every reply, which are
 /// otherwise an eighth of a small commit. Stored commits depend on each byte's distance from the end.
@@ -112,6 +116,25 @@ pub(crate) fn decompress_either(packed: &[u8], max_bytes: usize) -> Result<Vec<u
     }
 }
 
+/// For bytes on their way to a peer. `None` if they are few, or would not shrink by an eighth.
+pub fn compress_for_transit(bytes: &[u8]) -> Option<Vec<u8>> {
+    let mut packed = match bytes.len() {
+        ..LEAST_TRANSIT_BYTES => return None,
+        LEAST_TRANSIT_BYTES..ZSTD_TRANSIT_BYTES => compress_quickly(bytes, REPLY_WORDS),
+        _ => compress(bytes),
+    };
+    (packed.len() <= bytes.len() / 8 * 7).then(|| {
+        packed.shrink_to_fit();
+        packed
+    })
+}
+
+/// Undoes [`compress_for_transit`], unless that would give more than `max_bytes`.
+pub fn decompress_from_transit(packed: &[u8], max_bytes: usize) -> Result<Vec<u8>, Damage> {
+    stated_len(packed).filter(|&len| len <= max_bytes).ok_or(Damage::Malformed)?;
+    decompress_either(packed, max_bytes)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -124,6 +147,22 @@ mod tests {
         assert!(with.len() * 3 < without.len(), "{} and {}", with.len(), without.len());
         for packed in [with, without] {
             assert_eq!(decompress_either(&packed, reply.len()).unwrap(), reply);
+        }
+    }
+
+    #[test]
+    fn a_message_is_compressed_only_if_that_gains_and_comes_back_only_within_its_limit() {
+        let mut noise = vec![0; 20_000];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        for left_alone in [&[0; LEAST_TRANSIT_BYTES - 1][..], &noise[..1_000], &noise] {
+            assert_eq!(compress_for_transit(left_alone), None);
+        }
+        for len in [LEAST_TRANSIT_BYTES, ZSTD_TRANSIT_BYTES - 1, ZSTD_TRANSIT_BYTES, 64 << 10] {
+            let bytes: Vec<u8> = noise[..50].iter().copied().cycle().take(len).collect();
+            let packed = compress_for_transit(&bytes).unwrap();
+            assert_eq!(decompress_from_transit(&packed, len), Ok(bytes));
+            assert!(decompress_from_transit(&packed, len - 1).is_err());
+            assert!(decompress_from_transit(&packed[..packed.len() - 1], len).is_err());
         }
     }
 

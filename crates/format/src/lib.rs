@@ -55,6 +55,7 @@ pub use backup::BackupSource;
 pub use changes::{BadChanges, Changes, ChangesBuilder, MAX_CHANGED_PAGES, MAX_CHANGES_BYTES};
 pub use cipher::{Secret, TAG_BYTES};
 pub use commit::{Commit, CommitCipher, LogRecord, MAX_ENTRY_BYTES, Overflow, PackedCommit, Stamp};
+pub use compress::{compress_for_transit, decompress_from_transit};
 pub use crash::{
     Activity, Crash, CrashId, CrashRecord, CrashState, Evidence, Fingerprint, Sender, SenderSet,
     SqlPrint, TokenId,

@@ -15,6 +15,7 @@ mod rest;
 mod runtimes;
 pub mod saved;
 mod solo;
+mod spare;
 mod timers;
 
 pub use bucket::{

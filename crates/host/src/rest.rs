@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::solo::Solo;
+use crate::spare;
 
 /// The most that a rest adds to one hop of a request. An interactive transaction meets twelve.
 const ROUND: Duration = Duration::from_millis(2);
@@ -59,12 +60,15 @@ impl Rests {
         let (on_unpark, on_park) = (started.clone(), started.clone());
         builder.on_thread_unpark(move || {
             WOKE.set(Instant::now());
+            spare::begin_work(WOKE.get());
             on_unpark.get().and_then(Weak::upgrade).inspect(|solo| solo.begin_work());
         });
         builder.on_thread_park(move || {
             let Some(solo) = on_park.get().and_then(Weak::upgrade) else { return };
             let work = WOKE.get().elapsed();
-            let round = self.round().min(ROUND + LATENESS.get() * ROUND_PER_LATENESS);
+            let growth = LATENESS.get() * ROUND_PER_LATENESS;
+            spare::end_work(WOKE.get() + work, growth > ROUND);
+            let round = self.round().min(ROUND + growth);
             if let Some(late) = solo.end_work(work, rest_after(work, round)) {
                 LATENESS.set(lateness_after(LATENESS.get(), late));
             }

@@ -3,12 +3,13 @@
 use std::future::pending;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use roost_host::{Handles, MAX_MESSAGE_BYTES, PeerKey, PeerServer, PeerStream, Port, TcpNetwork};
-use roost_node::world::{CallError, Network};
+use roost_node::world::{BoxFuture, CallError, KeyEntry, Network, PublicKey, Registry};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc};
@@ -42,7 +43,7 @@ where
 {
     let (port, address) = port();
     (
-        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |message, _| {
+        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, drop, move |message, _| {
             answer(message)
         }),
         address,
@@ -83,6 +84,86 @@ async fn concurrent_calls_of_every_size_get_their_own_replies() {
     join_all(calls).await.into_iter().for_each(Result::unwrap);
 }
 
+/// Admits anyone.
+struct Open;
+
+impl Registry for Open {
+    fn own_entry(&self) -> Option<KeyEntry> {
+        Some([1; 16])
+    }
+
+    fn has(&self, _: KeyEntry, _: PublicKey) -> BoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(true) })
+    }
+
+    fn note_disowned_by(&self, _: KeyEntry) {}
+}
+
+/// As a node's, which sends proofs and so agrees on compression.
+fn proving_network() -> TcpNetwork {
+    let network = TcpNetwork::new(Ipv4Addr::LOCALHOST.into(), &Handles::shared());
+    network.set_registry(Arc::new(Open));
+    network.set_key(SEED);
+    network
+}
+
+/// Sends all at once to an echo that has the network's key, and returns the bytes that crossed the link.
+async fn bytes_to_echo(network: TcpNetwork, messages: &[Bytes]) -> usize {
+    let ((port, address), crossed) = (port(), Arc::new(AtomicUsize::new(0)));
+    let (listener, counter) = (PeerServer::listen(port).unwrap(), crossed.clone());
+    let count = move |bytes| _ = counter.fetch_add(bytes, Ordering::Relaxed);
+    PeerServer::start(listener, network.key().unwrap(), 0, count, async |message, _| message);
+    let replies = join_all(messages.iter().map(|sent| network.call(&address, sent.clone()))).await;
+    assert!(replies.into_iter().map(Result::unwrap).eq(messages.iter().cloned()));
+    crossed.load(Ordering::Relaxed)
+}
+
+fn noise(len: usize) -> Bytes {
+    let mut noise = vec![0; len];
+    rand::fill(&mut noise[..]);
+    noise.into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_of_every_size_are_compressed_both_ways_only_if_both_ends_have_agreed() {
+    for len in [2_000, 9_000, 65_536, 65_537, 500_000] {
+        let messages = Vec::from_iter((0..20).map(|seed| message(seed, len)));
+        assert!(bytes_to_echo(proving_network(), &messages).await < 2 * 20 * len / 4);
+        assert!(bytes_to_echo(network(), &messages).await > 2 * 20 * len);
+    }
+}
+
+#[tokio::test]
+async fn what_does_not_compress_travels_as_it_is_even_within_a_message_that_does() {
+    for len in [0, 2_000, 65_536] {
+        assert_eq!(bytes_to_echo(proving_network(), &[noise(len)]).await, 2 * (13 + len));
+    }
+    let part = 65_536;
+    let mixed = [noise(part), message(0, part), noise(part), message(1, 1_000)].concat();
+    let crossed = bytes_to_echo(proving_network(), &[mixed.into()]).await;
+    assert!((4 * part..5 * part).contains(&crossed), "{crossed}");
+}
+
+#[tokio::test]
+async fn a_frame_or_a_message_that_unpacks_to_too_much_costs_its_connection() {
+    let address = peer(async |_| unreachable!("nothing is delivered")).1;
+    let frame = |kind: u8, len| {
+        let packed = roost_format::compress_for_transit(&vec![0; len]).unwrap();
+        [&[0x80 | kind; 9][..], &(packed.len() as u32).to_le_bytes(), &packed].concat()
+    };
+    let too_many_parts = frame(2, 65_536).repeat(MAX_MESSAGE_BYTES / 65_536 + 1);
+    let empty = [&[0x81; 9][..], &[0; 4]].concat();
+    for frames in [frame(1, 65_537), frame(1, 100 << 20), too_many_parts, empty] {
+        let mut stream = key().connect(TcpStream::connect(&address).await.unwrap()).await.unwrap();
+        stream.write_all(&[&HELLO[..], &frames].concat()).await.unwrap();
+        stream.flush().await.unwrap();
+        // This ends only when the peer hangs up.
+        let mut heard = Vec::new();
+        stream.read_to_end(&mut heard).await.ok();
+        assert!(HELLO.starts_with(&heard));
+    }
+}
+
 #[tokio::test]
 async fn a_small_call_passes_a_large_one() {
     let (arrived, mut arrivals) = mpsc::unbounded_channel();
@@ -113,7 +194,9 @@ async fn what_is_too_large_fails_alone() {
 async fn a_peer_refuses_until_it_listens() {
     let (network, (port, address)) = (network(), port());
     assert_eq!(network.call(&address, "hi".into()).await, Err(CallError::Refused));
-    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, async |message, _| message);
+    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, drop, async |message, _| {
+        message
+    });
     assert_eq!(network.call(&address, "hi".into()).await.unwrap(), "hi");
 }
 
@@ -163,7 +246,7 @@ async fn a_slow_answer_outlives_a_silent_peer() {
 async fn a_peer_hears_when_a_call_is_dropped_and_when_its_connection_ends() {
     let ((port, address), (arrived, mut arrivals)) = (port(), mpsc::unbounded_channel());
     let _server =
-        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |_, hang_up| {
+        PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, drop, move |_, hang_up| {
             arrived.send(hang_up).unwrap();
             pending()
         });
@@ -254,7 +337,7 @@ async fn a_large_node_answers_while_it_holds_as_many_calls_as_its_ledger_could_a
         let is_ping = message.len() == 4;
         async move { if is_ping { Bytes::from("pong") } else { pending().await } }
     };
-    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 8 << 30, answer);
+    PeerServer::start(PeerServer::listen(port).unwrap(), key(), 8 << 30, drop, answer);
     // With their tasks they are 512 MiB exactly.
     let (network, call) = (network(), Bytes::from(vec![0; (16 << 20) - (4 << 10)]));
     for _ in 0..32 {
@@ -290,10 +373,11 @@ fn an_answer_reaches_its_caller_though_the_peer_exits_as_soon_as_it_has_finished
     let (listening, is_listening) = std::sync::mpsc::channel();
     let serve = async move {
         let (arrived, mut arrivals) = mpsc::unbounded_channel();
-        let server = PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, move |_, _| {
-            arrived.send(()).unwrap();
-            std::future::ready(answer.clone())
-        });
+        let server =
+            PeerServer::start(PeerServer::listen(port).unwrap(), key(), 0, drop, move |_, _| {
+                arrived.send(()).unwrap();
+                std::future::ready(answer.clone())
+            });
         listening.send(()).unwrap();
         arrivals.recv().await;
         server.finish().await;

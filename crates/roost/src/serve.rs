@@ -198,7 +198,8 @@ async fn serve(args: Args, security: Security, handles: Handles) -> Result<()> {
         }
     };
     let key = network.key().expect("the node has read the fleet's secret");
-    let peers = PeerServer::start(peer_listener, key, memory_bytes, answer);
+    let peers =
+        PeerServer::start(peer_listener, key, memory_bytes, node.peer_bytes_counter(), answer);
     let put_out = security.obey(&node);
     let listener = client_port.listen(max_clients).context("cannot listen for clients")?;
     let clients = roost_api::Server::start(

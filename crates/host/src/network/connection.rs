@@ -20,7 +20,6 @@ const MAX_PENDING_CALLS: usize = 1 << 16;
 const TICKS_BEFORE_PING: u32 = 2;
 const TICKS_BEFORE_HANGING_UP: u32 = 8;
 
-#[derive(Default)]
 pub struct Connection {
     outbox: Outbox,
     calls: Mutex<Calls>,
@@ -36,6 +35,10 @@ struct Calls {
 }
 
 impl Connection {
+    pub fn new(stream: &PeerStream) -> Self {
+        Self { outbox: Outbox::new(stream), calls: Mutex::default() }
+    }
+
     pub async fn call(&self, message: Bytes) -> Result<Bytes, CallError> {
         let (answer, answered) = oneshot::channel();
         let id = {
@@ -59,14 +62,14 @@ impl Connection {
         let (reader, writer) = tokio::io::split(stream);
         let Err(reason) = tokio::select! {
             ended = self.receive(Inbox::new(reader)) => ended,
-            ended = self.outbox.flush(writer) => ended,
+            ended = self.outbox.flush(writer, drop) => ended,
         };
         reason
     }
 
     async fn receive(&self, mut inbox: Inbox) -> io::Result<Infallible> {
         loop {
-            let ending = match inbox.next().await? {
+            let ending = match inbox.next(drop).await? {
                 Received::Message(id, reply) => Some((id, Ok(reply))),
                 Received::Declined(id) => Some((id, Err(CallError::NotSent))),
                 Received::Abandoned(id) => Some((id, Err(CallError::Broken))),

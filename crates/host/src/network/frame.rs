@@ -2,10 +2,15 @@
 //!
 //! Each side first sends [`HELLO`]. Then come frames: a kind (1 byte), a call id (8) and a length (4),
 //! little-endian, and that many bytes. A reply bears the id of its call.
+//!
+//! If both ends [know how](super::proof::PROTOCOLS), a frame's bytes may be compressed, which the top bit of its
+//! kind says. Each frame is compressed by itself. So none unpacks to more than [`PART_BYTES`], a connection keeps
+//! no state for it, and the size of one tenant's message says nothing about another's.
 
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
+use roost_format::{compress_for_transit, decompress_from_transit};
 
 /// Its last byte is the version of this framing.
 pub const HELLO: [u8; 8] = *b"roost\r\n\x04";
@@ -13,6 +18,7 @@ pub const HEADER_BYTES: usize = 13;
 /// The most that one frame carries, and so the most that a small message waits behind.
 pub const PART_BYTES: usize = 64 << 10;
 pub const MAX_MESSAGE_BYTES: usize = 80 << 20;
+const COMPRESSED: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CallId(pub u64);
@@ -38,6 +44,7 @@ pub struct Header {
     pub kind: Kind,
     pub id: CallId,
     pub len: usize,
+    pub is_compressed: bool,
 }
 
 impl Header {
@@ -47,8 +54,10 @@ impl Header {
         let mut bytes = &bytes[..];
         let (code, id, len) = (bytes.get_u8(), bytes.get_u64_le(), bytes.get_u32_le() as usize);
         let kinds = [Whole, Part, LastPart, Ping, Pong, Declined, Abandoned, HungUp];
-        match kinds.into_iter().find(|kind| *kind as u8 == code) {
-            Some(kind) if len <= PART_BYTES => Ok(Self { kind, id: CallId(id), len }),
+        match kinds.into_iter().find(|kind| *kind as u8 == code & !COMPRESSED) {
+            Some(kind) if len <= PART_BYTES => {
+                Ok(Self { kind, id: CallId(id), len, is_compressed: code & COMPRESSED != 0 })
+            }
             _ => Err(garbage("not a frame")),
         }
     }
@@ -69,6 +78,24 @@ impl Frame {
         rest.put_u32_le(payload.len() as u32);
         Self { header, payload }
     }
+
+    /// The same, compressed if that is worth it.
+    pub fn compressed(kind: Kind, id: CallId, payload: Bytes) -> Self {
+        let Some(packed) = compress_for_transit(&payload) else {
+            return Self::new(kind, id, payload);
+        };
+        let mut frame = Self::new(kind, id, packed.into());
+        frame.header[0] |= COMPRESSED;
+        frame
+    }
+
+    pub fn is_compressed_part(&self) -> bool {
+        self.header[0] == Kind::Part as u8 | COMPRESSED
+    }
+}
+
+pub fn decompress(payload: &[u8]) -> io::Result<Vec<u8>> {
+    decompress_from_transit(payload, PART_BYTES).map_err(|_| garbage("a frame does not decompress"))
 }
 
 pub fn garbage(what: &'static str) -> io::Error {

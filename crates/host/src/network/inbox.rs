@@ -4,8 +4,9 @@ use std::{io, mem};
 
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::task::coop::consume_budget;
 
-use super::frame::{CallId, HEADER_BYTES, Header, Kind, MAX_MESSAGE_BYTES, garbage};
+use super::frame::{CallId, HEADER_BYTES, Header, Kind, MAX_MESSAGE_BYTES, decompress, garbage};
 use super::key::PeerStream;
 
 pub enum Received {
@@ -31,21 +32,29 @@ impl Inbox {
         Self { socket, parts: Vec::new() }
     }
 
-    /// If this is dropped, so must the inbox be.
-    pub async fn next(&mut self) -> io::Result<Received> {
+    /// Tells `count` the bytes that it has read. If this is dropped, so must the inbox be.
+    pub async fn next(&mut self, count: impl Fn(usize)) -> io::Result<Received> {
         let (mut header, mut whole) = ([0; HEADER_BYTES], Vec::new());
         self.socket.read_exact(&mut header).await?;
-        let Header { kind, id, len } = Header::parse(&header)?;
+        let Header { kind, id, len, is_compressed } = Header::parse(&header)?;
         let is_part = matches!(kind, Kind::Part | Kind::LastPart);
-        let message = if is_part { &mut self.parts } else { &mut whole };
-        if message.len() + len > MAX_MESSAGE_BYTES {
-            return Err(garbage("a message is too large"));
-        }
+        let message = if is_part && !is_compressed { &mut self.parts } else { &mut whole };
+        check_size(message.len() + len)?;
         message.reserve(len);
         let mut rest = message.limit(len);
         while rest.has_remaining_mut() {
             if self.socket.read_buf(&mut rest).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        count(HEADER_BYTES + len);
+        if is_compressed {
+            // One read of the socket can hold hundreds of these.
+            consume_budget().await;
+            whole = decompress(&whole)?;
+            if is_part {
+                check_size(self.parts.len() + whole.len())?;
+                self.parts.append(&mut whole);
             }
         }
         Ok(match kind {
@@ -59,4 +68,8 @@ impl Inbox {
             Kind::HungUp => Received::HungUp(id),
         })
     }
+}
+
+fn check_size(bytes: usize) -> io::Result<()> {
+    if bytes <= MAX_MESSAGE_BYTES { Ok(()) } else { Err(garbage("a message is too large")) }
 }

@@ -28,7 +28,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::garbage;
-use super::proof::{PROTOCOL, Prover};
+use super::proof::{PROTOCOLS, Prover};
 
 /// Left to itself, rustls asks the kernel for 4 KiB at a time.
 const READ_BYTES: usize = 16 << 10;
@@ -84,7 +84,7 @@ impl PeerKey {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
         // Connections are few and last long, so each can afford a whole handshake.
         (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
-        client.alpn_protocols = prover.iter().map(|_| PROTOCOL.to_vec()).collect();
+        client.alpn_protocols = prover.iter().flat_map(|_| PROTOCOLS.map(Vec::from)).collect();
         server.alpn_protocols.clone_from(&client.alpn_protocols);
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), prover })
     }
@@ -92,7 +92,7 @@ impl PeerKey {
     /// Fails if this end has a key of its own, and the other does not prove one.
     pub(super) async fn exchange_proofs(&self, stream: &mut PeerStream) -> io::Result<()> {
         let Some(prover) = &self.prover else { return Ok(()) };
-        if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
+        if stream.get_ref().1.alpn_protocol().is_none_or(|agreed| !PROTOCOLS.contains(&agreed)) {
             return Err(garbage("a peer has no key of its own"));
         }
         prover.exchange(stream).await

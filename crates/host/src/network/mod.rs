@@ -2,7 +2,7 @@
 //!
 //! A node keeps one TLS connection to each peer that it calls, and all its calls share it. Messages
 //! that are ready together are written together.
-//! Large messages travel in parts, and small ones pass between the parts.
+//! Large messages travel in parts, and small ones pass between the parts. Both may be compressed.
 
 mod connection;
 mod dial;
@@ -134,7 +134,7 @@ async fn connect(
             return;
         }
     };
-    let connection = Arc::new(Connection::default());
+    let connection = Arc::new(Connection::new(&stream));
     peers.lock().insert(address.clone(), Peer::Connected(connection.clone()));
     report.send(Ok(connection.clone())).ok();
 

@@ -2,6 +2,9 @@
 //!
 //! Senders only queue. [`Outbox::flush`] writes once its thread has run what else was ready, so the
 //! replies that one segment lets through the gate leave in one system call, and wake the peer once.
+//!
+//! Compression costs more CPU than a fast network saves, so it is done only in [spare time](crate::spare).
+//! A small message is compressed by its sender, since one task writes all that a connection carries.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -14,8 +17,10 @@ use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::Notify;
 
-use super::frame::{CallId, Frame, Header, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
+use super::frame::{CallId, Frame, HEADER_BYTES, Header, Kind, MAX_MESSAGE_BYTES, PART_BYTES};
 use super::key::PeerStream;
+use super::proof::takes_compressed;
+use crate::spare;
 
 const MAX_QUEUED_SMALL_BYTES: usize = 32 << 20;
 const MAX_QUEUED_LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
@@ -23,8 +28,8 @@ const MAX_QUEUED_LARGE_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// The queue is full or closed, and none of the message will be sent.
 pub struct Rejected;
 
-#[derive(Default)]
 pub struct Outbox {
+    may_compress: bool,
     queue: Mutex<Queue>,
     filled: Notify,
     hung_up: Notify,
@@ -44,9 +49,14 @@ struct Queue {
 }
 
 impl Outbox {
+    pub fn new(stream: &PeerStream) -> Self {
+        let (queue, filled, hung_up) = Default::default();
+        Self { may_compress: takes_compressed(stream), queue, filled, hung_up }
+    }
+
     pub fn send(&self, id: CallId, message: Bytes) -> Result<(), Rejected> {
         if message.len() <= PART_BYTES {
-            return self.send_frame(Kind::Whole, id, message);
+            return self.send_frame(self.frame(Kind::Whole, id, message));
         }
         let mut queue = self.queue.lock();
         let fits = message.len() <= MAX_MESSAGE_BYTES
@@ -62,16 +72,23 @@ impl Outbox {
 
     /// Sends a frame that carries nothing but its kind.
     pub fn signal(&self, kind: Kind, id: CallId) -> Result<(), Rejected> {
-        self.send_frame(kind, id, Bytes::new())
+        self.send_frame(Frame::new(kind, id, Bytes::new()))
     }
 
-    fn send_frame(&self, kind: Kind, id: CallId, payload: Bytes) -> Result<(), Rejected> {
+    fn frame(&self, kind: Kind, id: CallId, payload: Bytes) -> Frame {
+        match self.may_compress && spare::has_time() {
+            true => Frame::compressed(kind, id, payload),
+            false => Frame::new(kind, id, payload),
+        }
+    }
+
+    fn send_frame(&self, frame: Frame) -> Result<(), Rejected> {
         let mut queue = self.queue.lock();
         if queue.closed || queue.small_bytes >= MAX_QUEUED_SMALL_BYTES {
             return Err(Rejected);
         }
-        queue.small_bytes += size_of::<Frame>() + payload.len();
-        queue.small.push_back(Frame::new(kind, id, payload));
+        queue.small_bytes += size_of::<Frame>() + frame.payload.len();
+        queue.small.push_back(frame);
         self.begin_flush(queue);
         Ok(())
     }
@@ -83,16 +100,24 @@ impl Outbox {
         }
     }
 
-    /// Writes what is queued, until the socket fails or [`Self::hang_up`] is called.
-    pub async fn flush(&self, socket: WriteHalf<PeerStream>) -> io::Result<Infallible> {
+    /// Writes what is queued, until the socket fails or [`Self::hang_up`] is called. Tells `count` the bytes.
+    pub async fn flush(
+        &self,
+        socket: WriteHalf<PeerStream>,
+        count: impl Fn(usize),
+    ) -> io::Result<Infallible> {
         tokio::select! {
             biased;
             () = self.hung_up.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
-            failed = self.write_batches(socket) => failed,
+            failed = self.write_batches(socket, count) => failed,
         }
     }
 
-    async fn write_batches(&self, mut socket: WriteHalf<PeerStream>) -> io::Result<Infallible> {
+    async fn write_batches(
+        &self,
+        mut socket: WriteHalf<PeerStream>,
+        count: impl Fn(usize),
+    ) -> io::Result<Infallible> {
         loop {
             self.filled.notified().await;
             // That scheduler runs a task straight after the one that woke it. The other makes it queue.
@@ -100,6 +125,7 @@ impl Outbox {
                 tokio::task::yield_now().await;
             }
             while let Some(batch) = self.next_batch() {
+                count(batch.iter().map(|it| HEADER_BYTES + it.payload.len()).sum());
                 let slices = batch.iter().flat_map(|it| [&it.header[..], &it.payload]);
                 let mut rest = &mut Vec::from_iter(slices.map(IoSlice::new))[..];
                 while !rest.is_empty() {
@@ -109,6 +135,10 @@ impl Outbox {
                     }
                 }
                 socket.flush().await?;
+                // Compressed parts may never fill the socket, and this task also reads the connection.
+                if batch.last().is_some_and(Frame::is_compressed_part) {
+                    tokio::task::yield_now().await;
+                }
             }
         }
     }
@@ -139,7 +169,8 @@ impl Outbox {
             if kind == Kind::Part {
                 queue.large.push_front((id, rest));
             }
-            batch.push(Frame::new(kind, id, part));
+            drop(queue);
+            batch.push(self.frame(kind, id, part));
         }
         Some(batch)
     }

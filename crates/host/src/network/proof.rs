@@ -16,8 +16,12 @@ use tokio_rustls::TlsStream;
 use super::frame::garbage;
 use super::key::PeerStream;
 
-/// The TLS application protocol (ALPN) by which both ends agree to send proofs.
-pub const PROTOCOL: &[u8] = b"roost-proof-1";
+/// The TLS application protocols (ALPN) by which both ends agree to send proofs, the better one first.
+pub const PROTOCOLS: [&[u8]; 2] = [WITH_COMPRESSION, PROTOCOL];
+/// The only one that `aa27ec44` knows.
+const PROTOCOL: &[u8] = b"roost-proof-1";
+/// The same, and either end may send compressed [frames](super::frame).
+const WITH_COMPRESSION: &[u8] = b"roost-proof-2";
 /// Sent by a process whose key is not yet registered.
 const NO_ENTRY: KeyEntry = [0; 16];
 const SIGNATURE_BYTES: usize = 64;
@@ -61,6 +65,10 @@ impl Prover {
         }
         if is_found && are_we_found { Ok(()) } else { Err(io::ErrorKind::ConnectionRefused.into()) }
     }
+}
+
+pub fn takes_compressed(stream: &PeerStream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(WITH_COMPRESSION)
 }
 
 /// What this end signs, and what the other does. They differ, so that a proof cannot be sent back to its maker.

@@ -51,7 +51,15 @@ impl PeerServer {
     ///
     /// Messages are declined once those in hand take half of the process's `memory_bytes`. The ledger
     /// refuses a tenant's calls well before that, and by shares. So they cannot get a ping declined.
-    pub fn start<A, F>(listener: Listener, key: PeerKey, memory_bytes: u64, answer: A) -> Self
+    ///
+    /// `count` is told the bytes that cross these connections, either way.
+    pub fn start<A, F>(
+        listener: Listener,
+        key: PeerKey,
+        memory_bytes: u64,
+        count: impl Fn(usize) + Send + Sync + 'static,
+        answer: A,
+    ) -> Self
     where
         A: Fn(Bytes, HangUp) -> F + Send + Sync + 'static,
         F: Future<Output = Bytes> + Send + 'static,
@@ -60,7 +68,13 @@ impl PeerServer {
             u32::try_from(MIN_BYTES_IN_HAND.max(memory_bytes / 2) >> 10).unwrap_or(u32::MAX);
         let room = Arc::new(Semaphore::new(room_kib as usize));
         let callers = Callers::default();
-        let answerer = Answerer { key, answer, room: room.clone(), callers: callers.clone() };
+        let answerer = Answerer {
+            key,
+            answer,
+            count: Box::new(count),
+            room: room.clone(),
+            callers: callers.clone(),
+        };
         tokio::spawn(Arc::new(answerer).accept(listener));
         Self { room, room_kib, callers }
     }
@@ -78,7 +92,6 @@ impl PeerServer {
 }
 
 /// The far end of one connection.
-#[derive(Default)]
 struct Caller {
     outbox: Outbox,
     /// Of the calls that it still waits for.
@@ -88,6 +101,7 @@ struct Caller {
 struct Answerer<A> {
     key: PeerKey,
     answer: A,
+    count: Box<dyn Fn(usize) + Send + Sync>,
     room: Arc<Semaphore>,
     callers: Callers,
 }
@@ -123,12 +137,12 @@ where
             _ = pushed_out => return Err(garbage("it did not prove itself in time")),
             greeted = greet(socket, &self.key, End::Callee) => greeted?,
         };
+        let caller = Arc::new(Caller { outbox: Outbox::new(&stream), lines: Mutex::default() });
         let (reader, writer) = tokio::io::split(stream);
-        let caller = Arc::new(Caller::default());
         self.enlist(&caller);
         let ended = tokio::select! {
             ended = self.receive(Inbox::new(reader), &caller) => ended,
-            ended = caller.outbox.flush(writer) => ended,
+            ended = caller.outbox.flush(writer, &self.count) => ended,
         };
         caller.outbox.close();
         caller.lines.lock().clear();
@@ -143,7 +157,7 @@ where
 
     async fn receive(&self, mut inbox: Inbox, caller: &Arc<Caller>) -> io::Result<Infallible> {
         loop {
-            match inbox.next().await? {
+            match inbox.next(&self.count).await? {
                 Received::Message(id, message) => self.dispatch(id, message, caller),
                 Received::HungUp(id) => drop(caller.lines.lock().remove(&id)),
                 Received::Ping => signal(&caller.outbox, Kind::Pong, CallId::default()),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
@@ -39,11 +40,20 @@ pub(crate) async fn padded_ping(
     padding: usize,
 ) -> Result<Pong, CallError> {
     let sent = cluster.tasks.now();
-    let pong = ask(cluster, to, relay, &Message::Ping { padding: vec![0; padding].into() }).await?;
+    let pong = ask(cluster, to, relay, &Message::Ping { padding: noise(padding) }).await?;
     if relay.is_none() && padding == 0 {
         cluster.answer_times.lock().handle_answer(to.term, sent, cluster.tasks.now());
     }
     Ok(pong)
+}
+
+/// The network compresses what it can, and a padded ping must be as large on the wire as it is here.
+fn noise(bytes: usize) -> Bytes {
+    let mut noise = vec![0; bytes];
+    if bytes > 0 {
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+    }
+    noise.into()
 }
 
 pub(crate) fn padding_for(cluster: &Cluster, peer: &Peer) -> usize {
@@ -196,4 +206,20 @@ fn choose_relays(cluster: &Cluster, target: &Peer) -> Vec<Arc<Member>> {
     let start = cluster.tasks.random() as usize % others.len().max(1);
     others.rotate_left(start);
     others.iter().take(RELAYS_ASKED).map(|other| Arc::new(other.member.clone())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_network_cannot_shrink_a_pings_padding() {
+        for bytes in [0, 1_000, roost_protocol::padding::MOST_BYTES] {
+            let padding = noise(bytes);
+            assert_eq!(
+                (padding.len(), roost_format::compress_for_transit(&padding)),
+                (bytes, None)
+            );
+        }
+    }
 }

@@ -152,7 +152,7 @@ impl Metrics {
             ),
             peer_bytes: counter(
                 "roost_peer_bytes_total",
-                "Messages that this node answered for its peers, with its answers.",
+                "Messages that this node answered for its peers, with its answers, as they were sent.",
             ),
             terms_lost: counter(
                 "roost_terms_lost_total",

@@ -183,9 +183,13 @@ impl Node {
                 Reply::of(&answer.unwrap_or(Err(CallError::Broken)))
             }
         };
-        let reply = Bytes::from(reply);
-        server.metrics.peer_bytes.inc_by((envelope.len() + reply.len()) as u64);
-        reply
+        reply.into()
+    }
+
+    /// For the network, which alone knows how many bytes a message took on its way.
+    pub fn peer_bytes_counter(&self) -> impl Fn(usize) + Send + Sync + use<> {
+        let counter = self.0.metrics.peer_bytes.clone();
+        move |bytes| counter.inc_by(bytes as u64)
     }
 
     /// Acts on a message as if it had come by itself, and drops the answer.

@@ -78,6 +78,7 @@ fn exchange(dice: &mut Dice, vandal: Vandal) -> (Vec<Bytes>, Vec<Result<Bytes, C
             PeerServer::listen(port).unwrap(),
             key.clone(),
             0,
+            drop,
             move |message, _| {
                 received.lock().push(message.clone());
                 std::future::ready(message)
