@@ -122,7 +122,9 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+            // Its threads are joined, since glibc can crash in detaching one that is ending (glibc bug 19951).
+            // Tokio refuses to wait for them on a thread that runs tasks, as this one may.
+            _ = std::thread::spawn(|| drop(runtime)).join();
         }
     }
 }
@@ -177,5 +179,28 @@ async fn reclaim(bucket: Arc<Bucket>) {
         sleep(RECLAIM_EVERY).await;
         let bucket = bucket.clone();
         _ = spawn_blocking(move || bucket.store.reclaim(RECLAIM_AFTER)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_is_dropped_waits_for_its_threads() {
+        let (any_port, data) = (([127, 0, 0, 1], 0).into(), tempfile::tempdir().unwrap());
+        let config = BucketConfig::inject_nothing();
+        let server = Server::start(any_port, data.path(), config).await.unwrap();
+        let (say, steps) = channel();
+        server.runtime.as_ref().unwrap().spawn_blocking(move || {
+            say.send("began").unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            say.send("ended").unwrap();
+        });
+        assert_eq!(steps.recv(), Ok("began"));
+        drop(server);
+        assert_eq!(steps.try_recv(), Ok("ended"));
     }
 }
