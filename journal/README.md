@@ -172,7 +172,7 @@ When you add a file, add its line here.
 ## Testing
 
 - [simulator](simulator.md): The real node under deterministic simulation.
-- [landing](landing.md): Why CI refused four submissions, what was mended, and what the testers of that work found.
+- [landing](landing.md): Why CI refused five submissions, what was mended, and what the testers of that work found.
 - [breaks](breaks.md): What catches each deliberate bug, and what the search for them costs.
 - [lasting-faults](lasting-faults.md): Shared bandwidth, proxies, hostile SQL and gray failures in the simulator.
 - [model](model.md): Exhaustive models of the protocol.

@@ -26,6 +26,49 @@ In `faults` the longest wait was 16.2 s, and in `promises` 13.8. The fleet of `a
 
 The run is not yet down to 30 minutes. The steps that judge by time need 3,500 s on eight cores each, and begin only after the plain scripts, which begin after the clients' tests.
 
+## The fifth refusal
+
+`21bbe988` passed a full run, and CI then failed [one test on Azurite](bugs/frozen_term_was_counted.md). There were three causes.
+
+**The rig.** Azurite is one thread, and answers 600 to 700 requests a second on a free core. Each node that joins a small fleet writes 512 placeholders at once, and sends a copy of each that seems late. Four fleets did that together.
+The kernel's log shows that Azurite's queue of new connections overflowed in the failing run, and a connection that is dropped there waits for a second or more.
+Our first guess, that `nice` had starved Azurite, was at best a part: it was at its limit on a free core too.
+
+| four failovers on Azurite | requests | its CPU | beside five busy loops on four cores |
+|---|---|---|---|
+| Four fleets at once | 13,200 | 25 s | 4 tests of 4 failed, and 4 of 11 nodes gave up a term |
+| One at a time | 15,600, of which 5,800 were needless copies | 30 s | not run |
+| One at a time, with `--bucket-writes-per-s 150` | about 6,500 | 13 s | all passed, with no needless takeover |
+
+Each figure is of one run. Our second guess, that a joiner sends 23 listings at once, was a misreading: `others` in that warning counts overdue requests of every kind.
+
+**The test** counted lost terms, and now names the one that it froze.
+
+**The node** was wrong to resign, by rule 10: the whole store was slow, and it had no database. By reading, a node with many requests under way needs new connections, while its idle peer has warm ones.
+After one lost race the next ones overlap, four a second, so one stall of 3 s gives all ten points. They repeat the sprint of a request that is no longer overdue. None of that was changed with the tests.
+
+## The hunt for a sixth
+
+These ran on `21bbe988`, on four cores, 5 to 14 at once and beside each other or busy loops.
+
+| what | runs | failures |
+|---|---|---|
+| The fleet tests | 3 of 276 | 3, of two causes |
+| The engine's tests; those of the host, the bucket, the lab, the API and the commands | 2; 3, and the unit tests 7 to 300 | 0 |
+| The plain scripts | 436 | 0 |
+| Nine timed scripts with the least margin or most chance | 5 each | 0 |
+| The Python and TypeScript suites | 1 each | 0 |
+| The stock clients but for Rust's, the console and the example | 3 each | 0 |
+
+- [A test crashed as it dropped its bucket](bugs/dropped_bucket_crashes_test.md).
+- `a_flood_of_greedy_queries_fails_for_want_of_memory_and_the_node_lives` failed twice. A node runs slow SQL at a tenth of the usual priority, and beside busy loops it got 3.7 s of CPU in 50. The test is unchanged, and now runs last and alone.
+- By reading, `rust` starved itself. Each of the simulator's tests of seeds takes a thread for every core, and those began together with the fleets and stores, at the same priority. They are now the step `simulator`, at `nice` 15, and nothing that runs by the real clock is niced.
+- In the first full run, `repro` began 55 s before `rust` had ended. Its scripts have sessions of their own, by which Linux shares the cores, so it now waits for `rust` and `stores`.
+
+What is left is in the checks under faults, which need eight cores and were not repeated. The longest wait of `faults` has been 16 to 17 s of its 20.
+Three open bugs show only by speed, and CI fails if one of their scripts holds. Run to their ends, `stall_outgrows_node` reached 630 MiB of 512, and `many_threads_outgrow_node` 409 of 256.
+The thinnest check that depends on chance is `a_look_settles_a_504`, with 10 to 13 cases in `promises`. The first case of `the_revoked_change_no_rules` comes before any fault.
+
 ## What testers ran
 
 | part | what held | finds |

@@ -808,7 +808,9 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [abandonments_uncounted](abandonments_uncounted.md) | weak test | The test of abandoned writes no longer showed that any was abandoned |
 | [audit_missed_outages](audit_missed_outages.md) | weak test | The short audit's check of P5 could not fail, and its forgery hid that |
 | [break_of_splits_unplayed](break_of_splits_unplayed.md) | weak test | No seed that was tried could catch one of the deliberate bugs |
+| [dropped_bucket_crashes_test](dropped_bucket_crashes_test.md) | a test that fails now and then | A test could crash as it dropped its bucket |
 | [first_wake_called_slow](first_wake_called_slow.md) | weak test | The lab called a failover slow when nobody had asked for the database |
+| [frozen_term_was_counted](frozen_term_was_counted.md) | a test that fails now and then | The tests of a freeze assumed that no other takeover had happened |
 | [greed_passed_a_dead_node](greed_passed_a_dead_node.md) | weak test | `greed.py` said "holds" with its node frozen |
 | [greedy_queries_test_loosened](greedy_queries_test_loosened.md) | weak test | A test of SQL's memory limit had been loosened, and depended on the machine's memory |
 | [lucky_placement_scenarios](lucky_placement_scenarios.md) | weak test | Two of the simulator's scenarios passed only by the luck of their three seeds |
