@@ -142,6 +142,7 @@ When you add a file, add its line here.
 - [listings](listings.md): Up to 64 listings at once, and deleting by idleness on the condition of a `txid`.
 - [cpu-per-request](cpu-per-request.md): Three rounds of cutting a request's CPU.
 - [guided-builds](guided-builds.md): The layout of the code decides a fifth of a request's CPU, so every release build follows a profile.
+- [guiding-the-node](guiding-the-node.md): The compiler's crash is found and avoided, so the node's own crates follow a profile again.
 - [cores](cores.md): Work is kept on warm cores, and off the locks that all of them share.
 - [cold-data](cold-data.md): A commit does little that it need not, and neither prefetching nor huge pages make its cold memory cheaper.
 - [straight-path](straight-path.md): A call is served in named steps. The path is a fifth of a request's CPU, and pages stay in zstd.

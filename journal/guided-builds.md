@@ -120,3 +120,5 @@ We did not find the function, and there was no time to train again. Those two cr
 
 We had blamed the profile's age, wrongly: rustc crashed on the same two crates with a profile made from the very same code. So they stay unguided.
 Since an edit might bring the crash to another crate, the wrapper now compiles any crate on which rustc dies once more, without the profile. A crash while the whole program is optimized at the link would still fail the build.
+
+The function was [found later](guiding-the-node.md), and both crates are guided again.
