@@ -116,7 +116,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
 | [second_lapse_waits_for_old_handout](second_lapse_waits_for_old_handout.md) | broken promise | A run's second lapse waits for its first handout |
 | [second_restore_revives_revoked](second_restore_revives_revoked.md) | security | A second restore revived tokens that the first had cut off (fixed in part) |
-| [seen_lapse_makes_steps_wait](seen_lapse_makes_steps_wait.md) | broken promise | Once a lapse has been told, quick reads and provisional steps wait for every commit |
 | [shared_database](shared_database.md) | broken promise | A guest can get another tenant of the same database refused (fixed for the writer's turn, recent commits, kept replies, old snapshots and threads; open for what is listed below) (fixed in part) |
 | [silent_fleet_replaced_late](silent_fleet_replaced_late.md) | broken promise | A fleet that fell silent, and was replaced at new addresses, was back after 21 s (fixed in part) |
 | [slow_bucket_is_down](slow_bucket_is_down.md) | broken promise (D54) | A very slow bucket stops the fleet |
@@ -659,6 +658,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [secure_delete_revives](secure_delete_revives.md) | wrong answer | FTS5's secure delete brought an older entry back, and the export was refused |
 | [seek_holds_thread](seek_holds_thread.md) | hang | A read-only token held the request threads for seconds |
 | [seek_never_stops](seek_never_stops.md) | hang | One tenant took all the threads for slow SQL with queries that could not be stopped |
+| [seen_lapse_makes_steps_wait](seen_lapse_makes_steps_wait.md) | broken promise | Once a lapse had been told, quick reads and provisional steps waited for every commit |
 | [set_retain_keeps_keyless_node](set_retain_keeps_keyless_node.md) | security | `fleet set --retain` kept a keyless upgraded node in a fleet with keys |
 | [settings_from_backup_lock_out](settings_from_backup_lock_out.md) | broken promise | The advice for a damaged `settings` made the fleet refuse every token |
 | [shadow_table_write](shadow_table_write.md) | security | A trigger wrote any bytes to the inner tables of FTS or an R-tree |

@@ -158,7 +158,7 @@ impl OpenDatabase {
             // If the database has just closed, the request has been executed all the same.
             self.engine.publish_nothing(|txid, changes| push(record, txid, changes, None)).ok();
         }
-        leases.into_iter().for_each(|leases| append.set_leases(leases));
+        leases.into_iter().for_each(|leases| append.set_leases(leases, txid));
         drop((append, charges));
         let by_account = &term.service.metrics.by_account;
         by_account.count(holder.account(), |it| it.written_bytes += written_bytes);

@@ -84,7 +84,7 @@ impl<'a> Gated<'a> {
             // One that has committed must say so.
             leases::log_lapses(term, &database, request.holder(), call.deadline)
                 .or_else(|failure| if committed { Ok(()) } else { Err(failure) })?;
-            needs = Some(database.engine.txid());
+            needs = needs.max(database.timeline.leases_txid());
         }
         // Now, while the account's counts are still in the processor's cache.
         term.service.metrics.by_account.count(request.holder().account(), |it| it.requests += 1);

@@ -76,7 +76,7 @@ pub(super) fn is_news_of_a_lease(request: &Request) -> bool {
     )
 }
 
-/// Commits each lapse that SQL has seen. A reply that may tell of one must then wait for the latest commit.
+/// Commits each lapse that SQL has seen. A reply that may tell of one must then wait for the leases' last commit.
 pub(super) fn log_lapses(
     term: &Term,
     database: &OpenDatabase,

@@ -87,6 +87,8 @@ struct State {
     /// What the entries fold into after the last commit, but for the leases and timers, which are apart.
     folded: Folded,
     leases: LeaseTable,
+    /// The last commit of this epoch that changed them.
+    leases_txid: Option<TxId>,
     /// The engine reads it too. No other lock is taken inside this one.
     schedule: Arc<Mutex<Schedule>>,
     handout_bytes: usize,
@@ -327,6 +329,7 @@ impl Timeline {
                 unused_offs,
                 folded,
                 leases,
+                leases_txid: None,
                 schedule,
                 handout_bytes,
                 step_keys: Vec::new(),
@@ -419,6 +422,11 @@ impl Timeline {
 
     pub fn schedule(&self) -> Arc<Mutex<Schedule>> {
         self.state.lock().schedule.clone()
+    }
+
+    /// The last commit of this epoch that granted, changed or ended a lease, or logged a lapse.
+    pub fn leases_txid(&self) -> Option<TxId> {
+        self.state.lock().leases_txid
     }
 
     pub fn has_seen_lapses(&self, now: Instant) -> bool {
@@ -686,8 +694,8 @@ impl Append<'_> {
     }
 
     /// For the commit that has just been pushed with their entry.
-    pub fn set_leases(&mut self, leases: LeaseTable) {
-        self.state.leases = leases;
+    pub fn set_leases(&mut self, leases: LeaseTable, txid: TxId) {
+        (self.state.leases, self.state.leases_txid) = (leases, Some(txid));
     }
 
     /// Hands a commit to the log. The timeline's gate opens for `txid` once that is durable.
