@@ -22,6 +22,8 @@ use crate::world::{Instant, Runtime};
 /// The most that a read's further copies fetch together. A larger read's time depends more on its bytes than on luck.
 const MAX_RACED_BYTES: u64 = 320 << 10;
 const MOST_COPIES: usize = 3;
+/// A third copy saves one wake a few milliseconds. A [peek](roost_protocol::peeks) in its place saves several reads as much.
+const MOST_COPIES_BESIDE_PEEKS: usize = 2;
 /// On a store that answers sooner, a megabyte's bytes take about as long as the round trip.
 const QUICK_READ: Duration = Duration::from_millis(20);
 /// A read that is dropped takes its connection with it, so one that is not needed has this long to end.
@@ -77,7 +79,10 @@ impl Store {
             let note = move |_: &T| store.races.lock().handle_read(sent, store.tasks.now() - sent);
             copies.running.push(first.inspect(note).boxed());
             let fitting = (MAX_RACED_BYTES / bytes.max(1)) as usize;
-            let extra_copies = self.races.lock().extra_copies.min(fitting);
+            // A look for an object's existence is a creation's, and those are the slowest commits.
+            let gives_way = bytes > 0 && self.reads.rate.lock().are_peeks_short();
+            let most = if gives_way { MOST_COPIES_BESIDE_PEEKS } else { MOST_COPIES };
+            let extra_copies = self.races.lock().extra_copies.min(fitting).min(most - 1);
             copies.running.extend((0..extra_copies).map(|_| copy().boxed()));
         } else {
             copies.running.push(copy().boxed());

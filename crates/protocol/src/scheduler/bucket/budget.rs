@@ -177,6 +177,10 @@ impl<T: Waiter> Budget<T> {
         gaps.try_fold(std::time::Duration::ZERO, |longest, gap| Some(longest.max(gap?)))
     }
 
+    pub fn are_peeks_short(&self) -> bool {
+        self.rates().any(Rate::are_peeks_short)
+    }
+
     pub fn clients_waiting(&self) -> usize {
         self.rates().map(Rate::clients_waiting).sum()
     }

@@ -33,6 +33,8 @@ pub struct Rate<T> {
     failover_gap_s: f64,
     /// A moving average of all spending but the log's.
     others_per_s: f64,
+    /// The same of the log's segments or peeks.
+    log_per_s: f64,
     queues: [Queue<T>; Priority::ALL.len()],
     updated: Instant,
 }
@@ -67,6 +69,7 @@ impl<T: Waiter> Rate<T> {
             restarting_until: now,
             failover_gap_s: 0.0,
             others_per_s: 0.0,
+            log_per_s: 0.0,
             queues: Priority::ALL.map(queue),
             updated: now,
         }
@@ -88,6 +91,7 @@ impl<T: Waiter> Rate<T> {
             scale: (self.scale * fraction).max(LEAST_SCALE),
             tokens: self.tokens * fraction,
             others_per_s: self.others_per_s * fraction,
+            log_per_s: self.log_per_s * fraction,
             modest_until: self.updated,
             queues: Self::new(self.fleet_per_s, self.updated).queues,
             ..*self
@@ -100,6 +104,7 @@ impl<T: Waiter> Rate<T> {
             scale: (self.scale + other.scale).min(self.scale.max(other.scale).max(1.0)),
             tokens: self.tokens + other.tokens,
             others_per_s: self.others_per_s + other.others_per_s,
+            log_per_s: self.log_per_s + other.log_per_s,
             ..if self.decreased > other.decreased { self } else { other }
         }
     }
@@ -147,6 +152,7 @@ impl<T: Waiter> Rate<T> {
     pub fn take_for_log(&mut self, now: Instant) {
         self.advance(now);
         self.add_tokens(-1.0);
+        self.log_per_s += 1.0 / LOG_YIELDS_OVER_S;
     }
 
     /// For tokens that were taken to hold a place, when the work has paid for its own requests.
@@ -264,6 +270,12 @@ impl<T: Waiter> Rate<T> {
         (has_spare && per_s >= 1.0).then(|| Duration::from_secs_f64(1.0 / per_s))
     }
 
+    /// Whether peeks use most of what others leave them, so that any further read would take the place of one.
+    pub fn are_peeks_short(&self) -> bool {
+        let left_per_s = (self.share() * PEEKS_FILL - self.others_per_s).max(1.0);
+        self.log_per_s > left_per_s * PEEKS_SHORT_FROM
+    }
+
     /// The requests in the queue that clients are waiting for.
     pub fn clients_waiting(&self) -> usize {
         [Priority::Failover, Priority::Client].map(|it| self.queue(it).waiters.len()).iter().sum()
@@ -333,7 +345,8 @@ impl<T: Waiter> Rate<T> {
         let elapsed_s = (now - self.updated).as_secs_f64();
         self.updated = self.updated.max(now);
         self.add_tokens(self.per_s() * elapsed_s);
-        self.others_per_s *= (-elapsed_s / LOG_YIELDS_OVER_S).exp();
+        let fade = (-elapsed_s / LOG_YIELDS_OVER_S).exp();
+        (self.others_per_s, self.log_per_s) = (self.others_per_s * fade, self.log_per_s * fade);
         self.failover_gap_s = (self.failover_gap_s
             - elapsed_s * FAILOVER_GAP_S / THROTTLED_FOR.as_secs_f64())
         .max(0.0);

@@ -84,6 +84,8 @@ pub const RESTART_GAP_OF_WAIT: f64 = 0.2;
 /// Peeks take what others leave of this part of a share of reads. It is more than the log's, since they stop
 /// as soon as the tokens run low.
 pub const PEEKS_FILL: f64 = 0.9;
+/// Once they use this part of it, wakes race fewer copies of their reads.
+pub const PEEKS_SHORT_FROM: f64 = 0.6;
 
 // Bytes in flight.
 

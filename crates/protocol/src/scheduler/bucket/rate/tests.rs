@@ -224,3 +224,22 @@ fn peeks_take_what_others_leave_and_stop_for_claims_and_refusals() {
     rate.handle_throttled(at(302_000));
     assert_eq!(per_s(&mut rate, 303_000), None);
 }
+
+#[test]
+fn peeks_are_short_only_if_they_use_most_of_what_others_leave() {
+    let are_short = |others_every_ms: u64, peek_every_ms: u64| {
+        let mut rate = rate_among(50);
+        for ms in 10_000..200_000 {
+            if ms % others_every_ms == 0 {
+                rate.take_on_credit(Priority::Client, 1, at(ms));
+            }
+            if ms % peek_every_ms == 0 {
+                rate.take_for_log(at(ms));
+            }
+        }
+        rate.are_peeks_short()
+    };
+    assert!(are_short(25, 50));
+    assert!(!are_short(200, 50) && !are_short(25, 200));
+    assert!(!are_short(10, u64::MAX), "a node that sends no peeks is short of none");
+}
