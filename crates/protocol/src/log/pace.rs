@@ -12,10 +12,10 @@ use crate::hedging::{Latencies, Price, Trace};
 pub(super) const USUAL_GAP: Duration = Duration::from_millis(20);
 /// For a low-latency store. A cloud's gets two to five, by the budget.
 const SEGMENTS_IN_A_ROUND_TRIP: u32 = 3;
-/// A log sends sooner than usual once this many commits share a segment's bill. Shorter gaps also make
-/// each segment smaller, and so quicker.
-const COMMITS_WORTH_A_SEGMENT: u32 = 64;
-/// But no sooner than this, at which the lease still needs renewing only once a second.
+/// A busier log sends sooner than usual. A segment is worth its bill if the gap, times the commits that wait in it,
+/// comes to this. So the pace goes as the square root of the load, and a commit's part of the bill still falls.
+const WAITING_WORTH_A_SEGMENT_S: f64 = 1.0 / 3.0;
+/// But it sends no sooner than this, at which the lease still needs renewing only once a second.
 const BUSIEST_GAP: Duration = Duration::from_millis(7);
 /// A read lease needs renewing about this often.
 pub const SLOWEST_GAP: Duration = Duration::from_millis(500);
@@ -96,10 +96,11 @@ impl Pace {
         self.median = trace.median();
         let usual = usual_gap(self.median);
         let (planned, commits) = std::mem::replace(&mut self.arrivals, (sent + took, 0));
-        let filled_in = (sent + took - planned) * COMMITS_WORTH_A_SEGMENT / commits.max(1);
+        let between_commits = (sent + took - planned) / commits.max(1);
+        let worthwhile_s = (between_commits.as_secs_f64() * WAITING_WORTH_A_SEGMENT_S).sqrt();
         self.wanted_gap = match self.target {
             Some(target) => self.aim_at(target, &trace, usual / 2, overdue),
-            None => usual.min(filled_in.max(BUSIEST_GAP)),
+            None => usual.min(Duration::from_secs_f64(worthwhile_s).max(BUSIEST_GAP)),
         };
         let prices = match self.target {
             // The gap meets the target only if every planned copy goes.

@@ -174,6 +174,19 @@ fn a_log_with_ten_thousand_commits_a_second_sends_sooner_and_copies_evenly() {
 }
 
 #[test]
+fn the_pace_of_a_busy_log_goes_as_the_square_root_of_its_load() {
+    for (commits_per_s, writes_per_s) in [(600.0, 50.0), (1_700.0, 71.0), (3_400.0, 101.0)] {
+        let run =
+            Run { commits_per_s: Some(commits_per_s), commits: 200_000, ..busy(Store::CLOUD) };
+        let it = run.play();
+        assert!(
+            (0.94..1.02).contains(&(it.writes_per_s / writes_per_s)),
+            "{commits_per_s}: {it:?}"
+        );
+    }
+}
+
+#[test]
 fn an_uneven_beat_speeds_up_bursts_and_wakes_for_the_same_writes() {
     let run = Run { commits_per_s: Some(500.0), commits: 600_000, ..busy(Store::CLOUD) };
     let run = Run { burst: 3, woken: 0.025, ..run.within(21.0) };
