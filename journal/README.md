@@ -67,6 +67,7 @@ When you add a file, add its line here.
 - [witnessed-reads](witnessed-reads.md): A default read waits for a write to the bucket, and trusts no clock.
 - [peeks](peeks.md): A conditional read of the log's next cell witnesses a read, where one of the term's record would not be safe.
 - [the-one-wait](the-one-wait.md): Where a commit's wait goes, what a budget of writes allows, and what was taken from it.
+- [urgency](urgency.md): Segments and peeks leave when those who have waited longest need them, peeks come before a wake's third copies, and a log's pace goes as the root of its load.
 - [cost-of-witnessed-reads](cost-of-witnessed-reads.md): Reads take as long as commits, and interactive transactions twice that, for the same dollars.
 - [what-a-step-waits-for](what-a-step-waits-for.md): The first step that shows anything owes the witness, a reply waits for the pages that it read, and a deferred transaction reserves the turn.
 - [provisional-steps](provisional-steps.md): One wait for a whole transaction, for callers who ask.

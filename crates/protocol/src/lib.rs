@@ -2,6 +2,7 @@
 
 pub mod agenda;
 pub mod archiving;
+mod beat;
 pub mod breaker;
 pub mod custody;
 pub mod dialling;

@@ -7,7 +7,6 @@
 //! Slots go round a [`Ring`]. One may be used only once the published watermark has passed the slot
 //! whose place it takes.
 
-mod beat;
 mod pace;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,11 +18,10 @@ use roost_format::bundle::Segment;
 use roost_format::{DatabaseName, LogRecord, Ring, Slot};
 use rustc_hash::FxHashSet;
 
-use self::beat::Beat;
-pub use self::beat::Waited;
 pub use self::pace::SLOWEST_GAP;
 use self::pace::{Pace, USUAL_GAP};
 use crate::Instant;
+use crate::beat::{Beat, Tempo};
 use crate::health::Wait;
 use crate::progress::{ProgressClock, Reading};
 use crate::read_lease::max_age;
@@ -72,6 +70,16 @@ const RESEND_BYTES_PER_S: f64 = 20e6;
 /// landing. So a bucket that slows down gets about so many at a time, and one that stalls ever fewer.
 const SEGMENTS_IN_FLIGHT: u32 = 12;
 
+/// What a commit's client has already waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Waited {
+    Nothing,
+    /// An earlier step of its transaction, for this long.
+    Step(Duration),
+    /// Its database's wake.
+    Claim,
+}
+
 /// `T` is the caller's tag on a record, handed back when the record is durable.
 pub struct Log<T> {
     ring: Ring,
@@ -115,7 +123,6 @@ struct Pending<T> {
     sequence: u64,
     record: LogRecord,
     tag: T,
-    waited: Waited,
     sends: u32,
     /// How many of those have not failed.
     live_sends: u32,
@@ -204,7 +211,6 @@ impl<T> Log<T> {
             sequence: self.next_sequence,
             record,
             tag,
-            waited: Waited::Nothing,
             sends: 0,
             live_sends: 0,
             first_sent: None,
@@ -216,10 +222,10 @@ impl<T> Log<T> {
         self.pace.count_commit();
     }
 
-    /// Tells the [`beat`] of the record that has just been appended. True if the log should be polled again at once.
+    /// Tells the [`Beat`] of the record that has just been appended. True if the log should be polled again at once.
     pub fn handle_arrival(&mut self, now: Instant, waited: Waited) -> bool {
-        self.pending.last_mut().expect("it has just been appended").waited = waited;
-        self.beat.handle_commit(now, waited)
+        let before = if let Waited::Step(time) = waited { time } else { Duration::ZERO };
+        self.beat.handle_arrival(now, before) | (waited == Waited::Claim && self.beat.hurry())
     }
 
     /// Asks for a segment that is first sent after now. It has landed once `landed_to` reaches the result.
@@ -269,18 +275,18 @@ impl<T> Log<T> {
         if self.pending.is_empty() && !is_wanted {
             return Step::Idle(heartbeat);
         }
-        let due = self.beat.due(gap, self.pending.iter().map(|it| it.waited.weight()).sum(), now);
-        let next_beat = after(self.last_sent, due.after.max(caution));
+        let (last_sent, usual_wait) = (self.last_sent.unwrap_or(now), self.usual_wait());
+        let planned = self.beat.plan(Tempo { last_sent, gap, least_gap: caution, usual_wait });
+        let next_beat = after(self.last_sent, planned.max(caution));
         if now < next_beat {
-            let next_look = after(self.last_sent, due.soonest).max(now + due.holds_for);
-            return Step::Pace(next_beat.min(next_look));
+            return Step::Pace(next_beat);
         }
         let chosen = self.choose(now);
         if is_wanted || chosen.iter().any(|&index| self.needs_segment(&self.pending[index], now)) {
             // A timer that fires a little late must not slow the pace.
             let sent = if now - next_beat < gap / 2 { next_beat } else { now };
             let last = self.last_sent.replace(sent);
-            self.beat.handle_sent(&due, last.map_or(gap, |last| sent - last));
+            self.beat.handle_sent(last.map_or(gap, |last| sent - last));
             return self.send(&chosen, now);
         }
         Step::Idle(heartbeat.min(now + gap))

@@ -14,6 +14,7 @@ use std::time::Duration;
 use roost_breaks::broken;
 
 use crate::Instant;
+use crate::beat::{Beat, Tempo};
 use crate::hedging::{Latencies, Price};
 
 /// So they add at most a quarter to the log's bill.
@@ -74,6 +75,7 @@ pub struct Peeks {
     /// When the first peek was sent since one last found its cell unchanged.
     unanswered_since: Option<Instant>,
     paused_until: Instant,
+    beat: Beat,
     latencies: Latencies,
     /// The gaps from each peek that can witness the latest request to the next.
     copies: Vec<u32>,
@@ -92,6 +94,7 @@ impl Default for Peeks {
             last_sent: Instant::default(),
             unanswered_since: None,
             paused_until: Instant::default(),
+            beat: Beat::default(),
             latencies: Latencies::default(),
             copies: vec![PEEKS_IN_A_GAP; 3],
             gap_and_overdue: Default::default(),
@@ -111,11 +114,11 @@ impl Peeks {
         self.confirmed
     }
 
-    /// True if that calls for another poll.
-    pub fn want(&mut self, peek: Peek) -> bool {
+    /// For a request whose client has `other_waits` to come. True if that calls for another poll.
+    pub fn want(&mut self, peek: Peek, other_waits: Duration, now: Instant) -> bool {
         let earlier = self.wanted;
         self.wanted = earlier.max(peek);
-        peek > earlier
+        (peek > self.sent && self.beat.handle_arrival(now, other_waits)) | (peek > earlier)
     }
 
     pub fn is_any_wanted(&self) -> bool {
@@ -133,17 +136,18 @@ impl Peeks {
         };
         let gap = (log_gap / PEEKS_IN_A_GAP).max(BUSIEST_GAP).max(budget_gap);
         self.gap_and_overdue = (gap, overdue);
-        let due = self.due();
+        let due = self.due(log_wait);
         let send = (now >= due).then(|| {
             // A timer that fires a little late must not slow the pace.
-            self.last_sent = if now - due < gap / 2 { due } else { now };
+            let sent = if now - due < gap / 2 { due } else { now };
+            self.beat.handle_sent(sent - std::mem::replace(&mut self.last_sent, sent));
             self.unanswered_since.get_or_insert(now);
             (self.sent.0, self.in_flight) = (self.sent.0 + 1, self.in_flight + 1);
             self.sent
         });
         let is_overdue = self.unanswered_since.is_some_and(|since| now - since >= overdue);
         let next_beat = self.last_sent + gap;
-        let next_poll = if next_beat > now { next_beat } else { self.due().min(now + gap) };
+        let next_poll = self.due(log_wait).min(if next_beat > now { next_beat } else { now + gap });
         Step { send, wants_segment: is_overdue || gap > log_gap, next_poll }
     }
 
@@ -166,13 +170,14 @@ impl Peeks {
         }
     }
 
-    fn due(&self) -> Instant {
-        let (gap, overdue) = self.gap_and_overdue;
+    fn due(&mut self, usual_wait: Duration) -> Instant {
+        let (last_sent, (gap, overdue)) = (self.last_sent, self.gap_and_overdue);
         let pause = match self.sent.0.checked_sub(self.latest.0) {
-            None => gap,
+            None => Duration::ZERO,
             Some(copies) => self.copies.get(copies as usize).map_or(overdue, |&gaps| gap * gaps),
         };
-        self.last_sent + pause.max(gap)
+        let tempo = Tempo { last_sent, gap, least_gap: Duration::ZERO, usual_wait };
+        last_sent + pause.max(self.beat.plan(tempo))
     }
 }
 

@@ -23,6 +23,8 @@ pub(super) struct Gated<'a> {
     pub committed: bool,
     needs: Option<TxId>,
     freshness: Freshness,
+    /// When it arrived, if it seems to be a step of a transaction that is still to commit.
+    step_arrived: Option<Instant>,
     _passable: Option<Passable>,
     _withheld: Option<Box<Withheld>>,
     database: Arc<OpenDatabase>,
@@ -88,11 +90,13 @@ impl<'a> Gated<'a> {
         }
         // Now, while the account's counts are still in the processor's cache.
         term.service.metrics.by_account.count(request.holder().account(), |it| it.requests += 1);
+        let is_step = !committed && (request.in_transaction() || request.looks_like_a_begin());
         Ok(Self {
             outcome,
             committed,
             needs,
             freshness,
+            step_arrived: is_step.then_some(arrived),
             _passable,
             _withheld,
             database,
@@ -102,7 +106,13 @@ impl<'a> Gated<'a> {
 
     pub async fn pass(self, term: &Term) -> Outcome {
         let Freshness { read_lease, needs_confirmation } = self.freshness;
+        if self.step_arrived.is_some() {
+            term.wal.log.call_witness_for_a_step(read_lease);
+        }
         pass_gate(term, &self.database, self.needs, read_lease, needs_confirmation).await;
+        if let Some(arrived) = self.step_arrived {
+            self.database.timeline.gate.note_step(term.tasks.now() - arrived);
+        }
         self.outcome
     }
 }

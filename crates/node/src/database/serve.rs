@@ -18,7 +18,7 @@ use super::repeats::{FirstCopy, Recalled, Ungated, recall};
 use super::table::{Absent, IfUnused, InUse};
 use super::{Term, doors, foreign_keys, glance, indexes, leases};
 use crate::cluster::messages::{Call, Outcome, Sql};
-use crate::request::{Failure, ReadMode};
+use crate::request::Failure;
 use crate::runtime::scheduler::{Run, Scheduler, Seat};
 use crate::runtime::steps::Sample;
 use crate::runtime::tasks::unless;
@@ -121,16 +121,13 @@ async fn prepare(
     database: &InUse,
     feedback: &mut Feedback,
 ) -> Result<(), Absent> {
-    let &mut Admitted { term, call, ref mut request, mode, is_upkeep, .. } = admitted;
+    let &mut Admitted { term, call, ref mut request, is_upkeep, .. } = admitted;
     let may_check = !is_upkeep && !request.is_empty() && !request.in_transaction();
     if may_check && database.timeline.has_unchecked_indexes() {
         indexes::check(term, database, call, request, upkeep, feedback).await?;
     }
     doors::check(term, database, request).await;
     request.date_next_baton(database.age(term.tasks.now()));
-    if request.in_transaction() && matches!(mode, ReadMode::Witnessed | ReadMode::Strict) {
-        database.timeline.gate.expect_a_transaction();
-    }
     foreign_keys::tell_engine(term, database, request).await?;
     Ok(leases::judge_first(term, database, request)?)
 }

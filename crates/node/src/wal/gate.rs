@@ -1,7 +1,7 @@
 //! Where everything that was computed from a commit waits for the commit to be durable.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -26,7 +26,8 @@ pub(crate) struct Gate {
     /// Of the epoch's entry in the catalogue. Until that is made, only the log shows that the epoch has begun.
     pub vouched: Receipt,
     state: Mutex<State>,
-    is_in_a_transaction: AtomicBool,
+    /// The longest wait of a transaction's step since the last commit.
+    step_wait_us: AtomicU64,
     /// More has become durable, or the epoch is over.
     pub changed: Notify,
 }
@@ -59,21 +60,21 @@ impl Gate {
             note: None,
             is_note_durable: false,
         };
-        let (state, (is_in_a_transaction, changed)) = (Mutex::new(state), Default::default());
-        Self { inherited: durable, vouched, state, is_in_a_transaction, changed }
+        let (state, (step_wait_us, changed)) = (Mutex::new(state), Default::default());
+        Self { inherited: durable, vouched, state, step_wait_us, changed }
     }
 
-    /// The next commit probably ends a transaction that has waited for a witness. It is only a hint.
-    pub fn expect_a_transaction(&self) {
-        self.is_in_a_transaction.store(true, Ordering::Relaxed);
+    /// The next commit probably ends a transaction, one of whose steps has `waited` so long. It is only a hint.
+    pub fn note_step(&self, waited: Duration) {
+        self.step_wait_us.fetch_max(waited.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// For each commit, as it enters the log.
     pub(super) fn waited_for(&self, txid: TxId) -> Waited {
-        match self.is_in_a_transaction.swap(false, Ordering::Relaxed) {
+        match self.step_wait_us.swap(0, Ordering::Relaxed) {
             _ if txid == self.inherited.next() => Waited::Claim,
-            true => Waited::Witness,
-            false => Waited::Nothing,
+            0 => Waited::Nothing,
+            micros => Waited::Step(Duration::from_micros(micros)),
         }
     }
 

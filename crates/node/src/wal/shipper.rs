@@ -185,11 +185,22 @@ impl Shipper {
 
     /// Asks for the witness that `needed` waits for. One serves all the requests that arrived before it.
     pub fn call_witness(&self, needed: Needed) {
+        self.call_witness_before(0, needed);
+    }
+
+    /// The same for a step of a transaction, whose client will wait again for the commit.
+    pub fn call_witness_for_a_step(&self, needed: Needed) {
+        self.call_witness_before(1, needed);
+    }
+
+    fn call_witness_before(&self, further_waits: u32, needed: Needed) {
         if self.has_witnessed(needed) {
             return;
         }
         let mut state = self.state.lock();
-        let is_news = state.peeks.want(needed.peek) | (state.witnessed_by < needed.landed_to);
+        let (to_come, now) = (state.log.usual_wait() * further_waits, self.tasks.now());
+        let is_news =
+            state.peeks.want(needed.peek, to_come, now) | (state.witnessed_by < needed.landed_to);
         state.witnessed_by = state.witnessed_by.max(needed.landed_to);
         if is_news {
             self.witness_called.notify_one();

@@ -78,7 +78,9 @@ impl Pace {
     /// Whether a commit that has been sent so many times, most recently so long ago, should ride in a
     /// segment that is sent now.
     pub fn is_worth_a_ride(&self, sends: u32, since: Duration) -> bool {
-        self.is_due(&self.rides, sends, since) || self.is_worth_a_segment(sends, since)
+        // The beat may have moved this segment up by over half a gap, and the next one back.
+        self.is_due(&self.rides, sends, since + self.gap() / 4)
+            || self.is_worth_a_segment(sends, since)
     }
 
     /// Whether a segment should be sent for that commit alone.

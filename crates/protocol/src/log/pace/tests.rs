@@ -90,7 +90,8 @@ impl Run {
                 next_commits.insert(match is_woken {
                     true => (now, self.burst - 1, Waited::Claim),
                     _ if self.transactions > 0.0 && self.store.uniform() < self.transactions => {
-                        (now, 0, Waited::Witness)
+                        let first_s = 0.080 + 0.075 * self.store.uniform();
+                        (now, 0, Waited::Step(Duration::from_secs_f64(first_s)))
                     }
                     _ => (now, self.burst - 1, Waited::Nothing),
                 });
@@ -116,9 +117,8 @@ impl Run {
                 link.handle_sample(0, now - sent - transfer_time(bytes), true);
                 log.set_link(link.state());
                 for (_, (appended, left, waited)) in log.handle_landed(slot, now) {
-                    let is_second = waited == Waited::Witness;
-                    let first_ms = if is_second { 80.0 + 75.0 * self.store.uniform() } else { 0.0 };
-                    waits_ms.push(first_ms + (now - appended).as_secs_f64() * 1e3);
+                    let first = if let Waited::Step(time) = waited { time } else { Duration::ZERO };
+                    waits_ms.push((first + (now - appended)).as_secs_f64() * 1e3);
                     woken_ms.extend(waits_ms.last().copied().filter(|_| waited == Waited::Claim));
                     if left > 0 {
                         let again = Duration::from_secs_f64(0.003 + 0.007 * self.store.uniform());
@@ -161,7 +161,9 @@ impl Run {
 fn about_four_sends_of_a_commit_do_nearly_what_any_number_would() {
     let it = busy(Store::CLOUD).play();
     assert!(it.p99_ms < 176.0 && it.sends < 4.4 && it.writes_per_s < 50.5, "{it:?}");
-    let it = busy(Store::CLOUD).within(21.0).play();
+    // With a tenth of the commits, this p99 is good only to about 4 ms.
+    let it = Run { commits: 400_000, ..busy(Store::CLOUD) }.within(21.0).play();
+    println!("{it:?}");
     assert!(it.p99_ms < 235.0 && it.writes_per_s < 21.1, "{it:?}");
 }
 
