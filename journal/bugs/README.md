@@ -165,7 +165,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waiting_bodies_fill_the_window](waiting_bodies_fill_the_window.md) | broken promise (P6) | Eight bodies that waited held up all others on their connection (fixed, but for a proxy that passes on frames with no data) (fixed in part) |
 | [wakes_past_the_limit](wakes_past_the_limit.md) | false refusal, in an overload | When more databases wake than the bucket can take, some get 429 |
 | [wrong_key_pops_all](wrong_key_pops_all.md) | lost data | One pop with the wrong key emptied an encrypted session (guarded) |
-| [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back (fixed in part) |
 
 ## Fixed
 
@@ -799,6 +798,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [waits_for_memory](waits_for_memory.md) | crash, hang and wrong answer, brought by the fix of [many_tenants](many_tenants.md) | Waiting for a share of memory could end a node, stall it, or get a sound file refused |
 | [witnessed_overload_ends_late](witnessed_overload_ends_late.md) | a missed bound of a scenario | A backlog of default reads can take over a tenth longer than its work |
 | [write_commits_behind_a_grant_it_missed](write_commits_behind_a_grant_it_missed.md) | wrong answer (P2) | A write that asked about a lease committed behind its grant |
+| [write_lock_revives_database](write_lock_revives_database.md) | wrong answer | `BEGIN IMMEDIATE; COMMIT` brought a deleted database back |
 | [young_transaction_expires](young_transaction_expires.md) | broken promise | A transaction of three seconds was ended for being five minutes old |
 
 ## Checks that were too weak

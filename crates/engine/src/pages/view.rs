@@ -463,6 +463,10 @@ impl View {
 
     pub fn commit(&mut self) {
         let Some(later) = self.uncommitted.take() else { return };
+        if self.would_only_revive(&later) {
+            // When SQLite next takes its shared lock, it finds that the file has changed, and forgets the page.
+            return;
+        }
         self.own_changes += match later.pages.get(&PageNo(1)) {
             // With no header to read, SQLite counts on from the last that the connection did read.
             Some(header) if self.page_count() == 0 => ChangeCounter::of(&header[..]),
@@ -473,6 +477,15 @@ impl View {
             Some(committed) => committed.absorb(later),
             None => self.committed = Some(later),
         }
+    }
+
+    /// SQLite writes a blank first page for any transaction that takes the write lock of an empty file. But a
+    /// deleted database exists again once it has a page.
+    fn would_only_revive(&self, commit: &Overlay) -> bool {
+        let is_deleted = self.page_count() == 0 && self.shared.replaced > TxId(0);
+        is_deleted
+            && commit.page_count == 1
+            && commit.pages.get(&PageNo(1)).is_some_and(|it| header::is_blank(&it[..]))
     }
 
     /// Drops whatever was not committed, so a rollback is complete even if SQLite's own fails.
@@ -489,16 +502,6 @@ impl View {
     pub fn committed_schema(&self) -> Option<SchemaCookie> {
         let header = self.committed.as_ref()?.pages.get(&PageNo(1))?;
         Some(SchemaCookie::of(&header[..]))
-    }
-
-    pub fn has_committed_only_a_blank_page(&self) -> bool {
-        let single = self.committed.as_ref().filter(|overlay| overlay.page_count == 1);
-        single.and_then(|it| it.pages.get(&PageNo(1))).is_some_and(|it| header::is_blank(&it[..]))
-    }
-
-    /// SQLite must hold no lock, and have no page in its cache.
-    pub fn forget_commits(&mut self) {
-        self.committed = None;
     }
 
     /// What another connection would see if the request's commits were published.

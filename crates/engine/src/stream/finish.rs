@@ -107,19 +107,6 @@ impl Write {
         self.0.settle(|_, _, _| ()).or(Err(ExecuteError::Closed))
     }
 
-    /// Whether all that it adds to a database of no pages is the header that SQLite writes for any transaction with
-    /// the write lock. It is false while a later transaction is open on top of that page.
-    pub fn is_blank_first_page(&self) -> bool {
-        let is_blank = self.0.connection.context().view.has_committed_only_a_blank_page();
-        is_blank && self.0.connection.is_autocommit() && self.page_counts()[0] == 0
-    }
-
-    /// Makes it a commit that changes no page. Only for a [blank first page](Self::is_blank_first_page).
-    pub fn leave_out_pages(&mut self) {
-        assert!(self.is_blank_first_page(), "no reply may show a write that is not kept");
-        self.0.connection.context().view.forget_commits();
-    }
-
     /// Of the pages that it changes.
     pub fn page_bytes(&self) -> usize {
         self.0.connection.context().view.committed_bytes()

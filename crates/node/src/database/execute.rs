@@ -84,10 +84,6 @@ impl OpenDatabase {
             drop(write);
             return Err(read_for_next_copy(term, self, request.holder()).await);
         }
-        if write.is_blank_first_page() && self.timeline.image().record.replaced > TxId(0) {
-            // Taking the write lock must not bring a deleted database back.
-            write.leave_out_pages();
-        }
         let planned = match executed.foreign_keys {
             Some(news) => Box::pin(foreign_keys::Update::plan(term, self, request, news)).await?,
             None => None,

@@ -103,8 +103,14 @@ fn a_step_with_no_snapshot_names_no_state_from_before_an_acknowledged_commit() {
 fn a_transaction_that_only_takes_the_write_lock_leaves_a_deleted_database_deleted() {
     const LOCK: &str = "BEGIN IMMEDIATE";
     const TEMP: &str = "CREATE TEMP TABLE own(x)";
-    let cases: [(&'static [&'static [&'static str]], bool); 7] = [
+    const SCHEMA: &str = "SELECT * FROM sqlite_schema";
+    let cases: [(&'static [&'static [&'static str]], bool); 12] = [
         (&[&[LOCK, "COMMIT"]], false),
+        (&[&[LOCK, "COMMIT", "BEGIN"], &["ROLLBACK"]], false),
+        (&[&[LOCK, "COMMIT", "BEGIN", SCHEMA], &[SCHEMA, "COMMIT"]], false),
+        (&[&[LOCK, "COMMIT", LOCK, CREATE], &[INSERT, "ROLLBACK"]], false),
+        (&[&[LOCK, "COMMIT", "BEGIN", SCHEMA], &[CREATE, INSERT, "COMMIT"]], true),
+        (&[&[LOCK, "COMMIT", CREATE, LOCK, "COMMIT", INSERT]], true),
         (&[&[LOCK], &["SELECT 1", "COMMIT"]], false),
         (&[&["BEGIN EXCLUSIVE", "DROP TABLE IF EXISTS t", "COMMIT", LOCK, "COMMIT"]], false),
         (&[&[LOCK, "SAVEPOINT s", CREATE, "ROLLBACK TO s", "COMMIT"]], false),
