@@ -86,7 +86,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [none_answer_hides_question](none_answer_hides_question.md) | wrong answer | An answer of `None` was dropped, and hid its question |
 | [older_policy_put_back](older_policy_put_back.md) | security | An older `policy` that was put back brought back revoked tokens (fixed in part) |
 | [older_record_is_served](older_record_is_served.md) | lost data | An older copy of a database's record was served as its latest state (fixed in format 5, but for a remnant) |
-| [on_after_a_late_read_ignored](on_after_a_late_read_ignored.md) | wrong answer | An `ON` that was meant is taken for one that only puts the default back |
+| [on_after_a_late_read_ignored](on_after_a_late_read_ignored.md) | wrong answer | An `ON` that was meant is taken for one that only puts the default back (fixed in part) |
 | [one_refusal_ends_knex](one_refusal_ends_knex.md) | hang | After one 429, a Knex instance fails every query |
 | [only_question_needs_its_id](only_question_needs_its_id.md) | needless refusal | In Python, a plain answer to the only open question is refused if a neighbour was answered and failed |
 | [operators_share_one_account](operators_share_one_account.md) | security | A thief's unfinished bodies got its revocation refused (fixed in part) |

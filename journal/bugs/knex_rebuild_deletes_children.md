@@ -7,7 +7,7 @@
 **Cause.** Knex reads `PRAGMA foreign_keys`, sends `OFF`, and puts back what it read. A file says 0 and Roost says 1, so Knex sent an `ON` that the application never asked for.
 Its stream lasts as long as the process, and that `ON` let the next rebuild's `DROP TABLE` cascade.
 
-**Fix.** A stream remembers, in a bit of its baton, that it has read a 1 which it never asked for. An `ON` that then follows an `OFF` returns it to the default, in which a `DROP TABLE` leaves children alone.
+**Fix.** A stream remembers, in its baton, that it has read a 1 which it never asked for. An `ON` that then follows an `OFF` returns it to the default, in which a `DROP TABLE` leaves children alone.
 The rule names no tool, and holds on every transport, since the baton carries it.
 
 | option | result |

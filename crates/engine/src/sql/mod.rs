@@ -13,7 +13,7 @@ pub use schema::{
     check_schema_opens, check_schema_size, forget_empty_temp, has_temp_trigger, is_temp_empty,
     refresh_schema, temp_hides_a_name,
 };
-pub use settings::{KeysPragma, Settings, Untold};
+pub use settings::{KeysDefault, KeysPragma, Settings, Untold};
 pub use statement::{
     Failure, NO_STATEMENT, bind, check_text, compile, compile_afresh, compile_first,
     parameter_name, run, run_own, with_own,

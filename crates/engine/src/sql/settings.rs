@@ -50,9 +50,23 @@ pub enum Untold {
     Rollback = 1 << (KEYS_PRAGMA_SHIFT - 1),
     /// Its latest request was a script that failed.
     Error = 1 << (KEYS_PRAGMA_SHIFT - 2),
-    /// It has read that foreign keys are on, but they are so only by default.
-    KeysByDefault = 1 << (KEYS_PRAGMA_SHIFT - 3),
 }
+
+/// How far a stream has come in what migration tools do: they read `PRAGMA foreign_keys`, send `OFF`, and put
+/// back what they read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeysDefault {
+    Unread = 0,
+    /// It has read that foreign keys are on, and they were so only by default.
+    Read = 1,
+    /// It has sent `OFF` since.
+    SetAside = 2,
+    /// It has then sent `ON`, outside a transaction.
+    PutBack = 3,
+}
+
+/// A baton has its [`KeysDefault`] in the two bits below what is [`Untold`].
+const KEYS_DEFAULT_SHIFT: u32 = KEYS_PRAGMA_SHIFT - 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
@@ -101,7 +115,7 @@ impl Settings {
     }
 
     pub fn flags(&self) -> Flags {
-        Flags(self.flags.0 & (Untold::KeysByDefault as u32 - 1))
+        Flags(self.flags.0 & ((1 << KEYS_DEFAULT_SHIFT) - 1))
     }
 
     pub fn has(&self, untold: Untold) -> bool {
@@ -118,8 +132,14 @@ impl Settings {
         [Unsaid, On, Off, UnusedOff][(self.flags.0 >> KEYS_PRAGMA_SHIFT) as usize]
     }
 
-    pub fn with_keys_pragma(self, pragma: KeysPragma) -> Self {
-        Self { flags: Flags(self.flags().0 | (pragma as u32) << KEYS_PRAGMA_SHIFT), ..self }
+    pub fn keys_default(&self) -> KeysDefault {
+        use KeysDefault::{PutBack, Read, SetAside, Unread};
+        [Unread, Read, SetAside, PutBack][(self.flags.0 >> KEYS_DEFAULT_SHIFT) as usize % 4]
+    }
+
+    pub fn with_keys(self, pragma: KeysPragma, default: KeysDefault) -> Self {
+        let keys = (pragma as u32) << KEYS_PRAGMA_SHIFT | (default as u32) << KEYS_DEFAULT_SHIFT;
+        Self { flags: Flags(self.flags().0 | keys), ..self }
     }
 
     /// The connection is new, or has these flags already. Turning a flag back would not undo all

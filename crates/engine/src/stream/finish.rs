@@ -345,8 +345,7 @@ fn finish(
 
     baton.sequence = baton.sequence.wrapping_add(1);
     baton.settings = settings
-        .with_keys_pragma(trace.foreign_keys.pragma())
-        .with(Untold::KeysByDefault, trace.foreign_keys.has_read_default())
+        .with_keys(trace.foreign_keys.pragma(), trace.foreign_keys.keys_default())
         .with(Untold::Rollback, trace.has_unseen_rollback);
     if trace.status == Status::Closed {
         baton.settings = Settings::default();

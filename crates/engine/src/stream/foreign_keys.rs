@@ -5,7 +5,7 @@
 //!
 //! - `DROP TABLE` ignores the table's children unless its own stream has said `ON` outside a
 //!   transaction. Migration tools rebuild a table by dropping it. Many read the pragma, send `OFF`, and
-//!   then put back what they read. That `ON` does not count, since on a file they would have read 0.
+//!   then put back what they read. That `ON` does not count here, since on a file they would have read 0.
 //! - An `OFF` outside a transaction is presumably meant for its caller's other streams too. Until the
 //!   node takes an `ON` for its sequel, a statement of its fails if an action would change a row. Such an `OFF` is
 //!   *unused* until a later request of its stream commits a change, which shows that the client keeps
@@ -18,7 +18,7 @@
 
 use crate::context::{KeyActions, Ran};
 use crate::request::Request;
-use crate::sql::{KeysPragma, Settings, Untold};
+use crate::sql::{KeysDefault, KeysPragma, Settings};
 use crate::vfs::Connection;
 
 /// What a request has done to its caller's unused `OFF`s. The fields apply in order.
@@ -42,8 +42,7 @@ pub struct KeysNews {
 #[derive(Clone, Copy, Debug)]
 pub struct ForeignKeys {
     pragma: KeysPragma,
-    /// The stream has read that foreign keys are on, and has not asked for that.
-    has_read_default: bool,
+    default: KeysDefault,
     /// See [`Request::expect_foreign_keys_off`](crate::Request::expect_foreign_keys_off).
     caller_expects_off: bool,
     expects_a_migration: bool,
@@ -62,7 +61,7 @@ impl ForeignKeys {
         };
         Self {
             pragma,
-            has_read_default: settings.has(Untold::KeysByDefault),
+            default: settings.keys_default(),
             caller_expects_off,
             expects_a_migration: request.expects_a_migration,
             is_self_contained: false,
@@ -75,8 +74,8 @@ impl ForeignKeys {
         self.pragma
     }
 
-    pub fn has_read_default(self) -> bool {
-        self.has_read_default
+    pub fn keys_default(self) -> KeysDefault {
+        self.default
     }
 
     pub fn news(self) -> Option<KeysNews> {
@@ -89,6 +88,8 @@ impl ForeignKeys {
         match self.pragma {
             KeysPragma::On => KeyActions::All,
             KeysPragma::Unsaid if !self.caller_expects_off => KeyActions::NotForDrop,
+            // Its own last word was ON, so another stream's OFF is not meant for it.
+            KeysPragma::Unsaid if self.default == KeysDefault::PutBack => KeyActions::NotForDrop,
             _ => KeyActions::Refused,
         }
     }
@@ -117,14 +118,11 @@ impl ForeignKeys {
         if ran.usage.says_forget_offs {
             (self.news.forgets_all, self.caller_expects_off) = (true, false);
         }
-        self.has_read_default |= ran.usage.reads_foreign_keys
-            && self.pragma != KeysPragma::On
-            && connection.enforces_foreign_keys();
+        self.follow_default(connection, ran);
         match (ran.usage.foreign_keys, self.pragma) {
-            (Some(true), before) if connection.is_autocommit() => {
-                self.has_read_default &= matches!(before, KeysPragma::Off | KeysPragma::UnusedOff);
-                self.pragma =
-                    if self.has_read_default { KeysPragma::Unsaid } else { KeysPragma::On };
+            (Some(true), _) if connection.is_autocommit() => {
+                let only_puts_back = self.default == KeysDefault::PutBack;
+                self.pragma = if only_puts_back { KeysPragma::Unsaid } else { KeysPragma::On };
                 self.caller_expects_off = false;
                 let KeysNews { migrates, forgets_all, .. } = self.news;
                 self.news =
@@ -149,6 +147,22 @@ impl ForeignKeys {
             }
             _ => {}
         }
+    }
+
+    /// Call it before the statement changes `pragma`.
+    fn follow_default(&mut self, connection: &Connection, ran: Ran) {
+        use KeysDefault::{PutBack, Read, SetAside, Unread};
+        let reads_default = ran.usage.reads_foreign_keys
+            && self.pragma != KeysPragma::On
+            && connection.enforces_foreign_keys();
+        let is_off = matches!(self.pragma, KeysPragma::Off | KeysPragma::UnusedOff);
+        self.default = match (ran.usage.foreign_keys, self.default) {
+            (None, Unread) if reads_default => Read,
+            (Some(false), Read | PutBack) => SetAside,
+            (Some(true), SetAside) if connection.is_autocommit() && is_off => PutBack,
+            (Some(true), _) if connection.is_autocommit() => Unread,
+            (_, unchanged) => unchanged,
+        };
     }
 
     fn settle_own_off(&mut self, next: KeysPragma) {

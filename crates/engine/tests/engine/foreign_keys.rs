@@ -44,6 +44,10 @@ async fn a_drop_reaches_children_only_if_its_own_stream_said_on() {
             (&[READ, OFF, ON, OFF, ON], false),
             (&[READ, ON], true),
             (&[OFF, READ, ON], true),
+            (&["BEGIN", OFF, "COMMIT", READ, ON], true),
+            (&["BEGIN", OFF, READ, "COMMIT", ON], true),
+            (&["BEGIN", OFF, "COMMIT", READ, OFF, ON], false),
+            (&[READ, "BEGIN", OFF, READ, "COMMIT", ON], false),
             (&[ON, READ, OFF, ON], true),
             (&[READ, OFF, ON, ON], true),
         ] {
@@ -59,6 +63,27 @@ async fn a_drop_reaches_children_only_if_its_own_stream_said_on() {
                 assert_eq!(told, if is_on { if_on } else { ["", "1"] }, "{action}, {before:?}");
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_streams_off_stops_no_cascade_of_a_stream_that_has_put_the_default_back() {
+    for (before, told) in [
+        (&[READ, OFF, ON][..], ["", "0"]),
+        (&[READ, OFF, ON, READ, OFF, ON], ["", "0"]),
+        (&[READ], [REFUSED, "1"]),
+        // SQLite ignores both in a transaction.
+        (&[READ, "BEGIN", OFF, ON, "COMMIT"], [REFUSED, "1"]),
+        (&[READ, OFF, ON, "BEGIN", OFF, "COMMIT"], [REFUSED, "1"]),
+    ] {
+        let db = family("ON DELETE CASCADE").await;
+        let mut client = db.client();
+        client.all_ok(before).await;
+        let mut request = client.request(&[execute("DELETE FROM t"), execute(CHILDREN)]);
+        request.expect_foreign_keys_off();
+        let executed = db.opened.execute(&request, db.new_key(), &offload).await.unwrap();
+        let outcomes = Vec::from_iter(client.accept(executed).iter().map(outcome));
+        assert_eq!(outcomes, told, "{before:?}");
     }
 }
 
