@@ -155,7 +155,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsafe_store_passes_doctor](unsafe_store_passes_doctor.md) | lost data | `doctor` passed three kinds of store that can lose commits (guarded) |
 | [unshared_resources](unshared_resources.md) | one tenant harms another | The disk's cache has no shares |
 | [unwell_again_and_again](unwell_again_and_again.md) | broken promise (P5) | A node whose route is slow only under load gives up and rejoins without end (fixed in part) |
-| [update_hides_last_answer](update_hides_last_answer.md) | wrong answer | After an update with no answer, the last answer's repeat counted as a new one (fixed in part) |
 | [upgrade_misses_a_frozen_node](upgrade_misses_a_frozen_node.md) | broken promise (N83, N84) | `roost upgrade` does not wait for an earlier node that is frozen |
 | [used_baton_runs_again](used_baton_runs_again.md) | wrong answer | Outside a transaction, a repeat under a used baton applies twice |
 | [vacuum_gives_no_room_back](vacuum_gives_no_room_back.md) | broken promise (D75) | `VACUUM` fails above 64 MiB |
@@ -768,6 +767,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [unsaved_subgraph_takes_later_yes](unsaved_subgraph_takes_later_yes.md) | wrong answer | A subgraph that begins afresh took the wrong answer, or dropped the right one |
 | [unsaved_subgraph_takes_old_yes](unsaved_subgraph_takes_old_yes.md) | wrong answer | A subgraph with `checkpointer=False` took the "yes" of an earlier question |
 | [update_hides_a_turn](update_hides_a_turn.md) | lost data | A LangGraph update of several steps, or a copy, hid another worker's turn |
+| [update_hides_last_answer](update_hides_last_answer.md) | wrong answer | After an update with no answer, the last answer's repeat counted as a new one |
 | [update_saved_after_its_reducer](update_saved_after_its_reducer.md) | wrong answer | A reducer that works in place changed the update that was saved |
 | [update_state_erases_command_update](update_state_erases_command_update.md) | lost data | An edit erased the update of a `Command` whose step had not ended |
 | [upgrade_breaks_regexp_index](upgrade_breaks_regexp_index.md) | wrong answer | An index on REGEXP from `f8073616` disagreed with its rows |

@@ -6,7 +6,7 @@
 
 **Cause.** A `Command`'s row lies with the checkpoint that it was sent to, and a prune deleted those.
 
-**Fix.** A prune keeps the rows of the turn's last step that had any, and the questions that an edit has just begun again. They are stored under the id of the oldest checkpoint's parent and a tilde. Under that id itself they broke a read of the pruned checkpoint.
+**Fix.** A prune keeps the rows of the turn's steps [back to its last answer](update_hides_last_answer.md), and the questions that an edit has just begun again. They are stored under the id of the oldest checkpoint's parent and a tilde. Under that id itself they broke a read of the pruned checkpoint.
 The copy of an older answer by id is now [a late answer](late_answer_passes_breakpoint.md).
 
 **Test.** `test_langgraph_late_answers.py`.

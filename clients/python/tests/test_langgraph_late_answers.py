@@ -194,15 +194,10 @@ def test_a_copy_that_a_prune_has_made_unknown_brings_no_update_after_an_edit(
     assert graph.get_state(config).values["log"] == ["note", "edit"]
 
 
-PRUNE_FORGETS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/update_hides_last_answer.md"
-)
-
-
 @pytest.mark.parametrize("beside", ["nothing", "plain", "by id"])
 @pytest.mark.parametrize(
     "then",
-    ["", "edit", "prune", "step", "step edit", pytest.param("step prune", marks=PRUNE_FORGETS)],
+    ["", "edit", "prune", "edit prune", "step", "step edit", "step prune", "step edit prune"],
 )
 def test_an_update_hides_no_answer_from_its_repeat(
     client: roost.Client, name: str, beside: str, then: str
@@ -231,4 +226,39 @@ def test_an_update_hides_no_answer_from_its_repeat(
             saver.prune([name])
     state = graph.get_state(config)
     assert state.values["log"] == ["note", "mend"]
+    assert [it.value for it in state.interrupts] == ["pay?"]
+
+
+@pytest.mark.parametrize("prunes", ["at the end", "after each"])
+def test_nor_do_many_steps_with_many_updates_before_a_prune(
+    client: roost.Client, name: str, prunes: str
+) -> None:
+    def work(state: Any) -> Any:
+        steps.append(state)
+        if len(steps) % 60 == 0 or is_stuck:
+            raise ConnectionError
+        return Command(goto="node1" if len(steps) < 200 else "pay")
+
+    saver, config, steps, is_stuck = RoostSaver(client), thread(name), list[Any](), False
+    config["recursion_limit"] = 1000
+    builder = chain(lambda _: interrupt("quote?") and None, work)
+    graph = builder.add_node("pay", lambda _: {"log": [interrupt("pay?")]}).compile(saver)
+    [asked] = graph.invoke({"log": []}, config)["__interrupt__"]
+    yes: Any = Command(resume="yes", update={"log": ["note"]})
+    mends: list[Any] = [
+        Command(resume=[None, "yes", {asked.id: "yes"}][at % 3], update={"log": [f"mend {at}"]})
+        for at in range(13)
+    ]
+    for at, given in enumerate([yes, *mends]):
+        is_stuck = at > 2
+        with pytest.raises(ConnectionError):
+            graph.invoke(given, config)
+        if prunes == "after each" or given is mends[-1]:
+            saver.prune([name])
+    with pytest.raises(ConnectionError):
+        graph.invoke(mends[1], config)
+    is_stuck = False
+    graph.invoke(yes, config)
+    state = graph.get_state(config)
+    assert state.values["log"] == ["note", *(f"mend {at}" for at in range(13))]
     assert [it.value for it in state.interrupts] == ["pay?"]

@@ -3,7 +3,6 @@
 import { Command, interrupt, START, StateGraph } from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
 import { asker, type Log, newThread, State } from "./graphs.js";
-import { knownBug } from "./known-bugs.js";
 import { checkpointer } from "./shared-saver.js";
 
 type Thread = ReturnType<typeof newThread>;
@@ -112,20 +111,49 @@ test.for([
   expect(await answer()).toMatchObject({ log, __interrupt__: [{ value: "And this?" }] });
 });
 
-knownBug(
-  "an answer's update counts once after another has begun its own step again",
-  /to have a length of 1 but got 2/,
-  async () => {
-    const load = vi.fn(async () => ({})).mockRejectedValueOnce(new Error("down"));
-    const builder = new StateGraph(State).addNode("ask", () => interrupt("Go on?") && load());
-    const [graph, thread] = [builder.addEdge(START, "ask").compile({ checkpointer }), newThread()];
+test.for([
+  ["update", 1, "note mend"],
+  ["update", 2, "note mend"],
+  ["update update", 1, "note mend mend"],
+  ["update edit", 1, "UPDATE_IN_DOUBT"],
+  ["edit update", 1, "UPDATE_IN_DOUBT"],
+  ["input", 1, "note mend note"],
+] as const)(
+  "an answer's update counts once after its own step has begun again: %s, %i",
+  async ([between, outages, outcome]) => {
+    let tries = 0;
+    const ask = () => {
+      if (tries > 0 && tries++ < outages) throw new Error("down");
+      interrupt("Go on?");
+      if (tries === 0 && ++tries) throw new Error("down");
+      return {};
+    };
+    const builder = new StateGraph(State).addNode("ask", ask).addEdge(START, "ask");
+    const [graph, thread] = [builder.compile({ checkpointer }), newThread()];
     const answer = () => graph.invoke(new Command({ resume: "yes", update }), thread);
     await graph.invoke({}, thread);
     await expect(answer()).rejects.toThrow("down");
-    await graph.invoke(new Command({ update: { log: ["mend"] } }), thread);
-    expect((await answer()).log.filter((it) => it === "note")).toHaveLength(1);
+    for (const what of between.split(" ")) {
+      const mend = { log: ["mend"] };
+      const input = what === "input" ? mend : new Command({ update: mend });
+      if (what === "edit") await graph.updateState(thread, mend, START);
+      else await graph.invoke(input as never, thread).catch(() => {});
+    }
+    const told = await answer().then(
+      (state) => ("__interrupt__" in state ? "asked again" : state.log.join(" ")),
+      (error) => error.code,
+    );
+    expect(told).toBe(outcome);
   },
 );
+
+test("but an update that came with no answer is no copy of it", async () => {
+  const [graph, thread] = [asker().compile({ checkpointer }), newThread()];
+  await graph.invoke({}, thread);
+  await graph.invoke(new Command({ update }), thread);
+  const { log } = await graph.invoke(new Command({ resume: "yes", update }), thread);
+  expect(log).toEqual(["note", "note", "yes"]);
+});
 
 test("but at a breakpoint the same plain answer is a new one", async () => {
   const next = () => ({ log: [interrupt<string, string>("And this?")] });

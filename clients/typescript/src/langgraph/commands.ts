@@ -27,6 +27,8 @@ const GOTO = "branch:to:";
 // LangGraph takes a write to this for an update, and applies it to nothing.
 const NO_CHANNEL = "__roost_applied__";
 
+type Metadata = Parameters<typeof isEdit>[0];
+
 export class Commands {
   /** The answers that this run has brought, by question. */
   readonly brought = new Map<string, unknown>();
@@ -148,15 +150,12 @@ export class Commands {
   /** The last row with an answer, of the steps that have led here since an input. */
   async #ledHere(): Promise<Row | undefined> {
     if (this.#loop.addressedCheckpointSuperseded || this.rows.some((it) => it.over)) return;
-    let child: Parameters<typeof isEdit>[0] = this.#loop.checkpointMetadata;
+    let child: Metadata = this.#loop.checkpointMetadata;
     let isBegunAgain = true;
     for await (const step of ancestors(this.#loop, () => true)) {
       const writes = step.pendingWrites ?? [];
       const rows = [...rowsOf(writes).values()];
-      // LangGraph saves an update with no answer as an input, but amid a turn it is an edit.
-      const latest = rows.at(-1);
-      const isUpdate = child?.source === "input" && latest?.nodes && isOnlyUpdate(latest);
-      if (isEdit(child) || isUpdate) {
+      if (isEdit(child) || isUpdateAmidTurn(child, rows)) {
         // An edit of a step that has asked, paused or had an answer makes the next answer a new one.
         if (isBegunAgain && (!rows.every(bringsNoAnswer) || openQuestions(writes, []).length > 0))
           return;
@@ -235,14 +234,19 @@ export class Commands {
     }
     if (answersOf(row).length === 0 || this.rows.some(hasSameUpdate)) return writes;
     // After an edit the question has another id, so only the state can tell a repeat.
-    for await (const { pendingWrites = [] } of ancestors(loop, isEdit)) {
-      const rows = [...rowsOf(pendingWrites).values()].filter((it) => !it.over);
-      const twin = rows.findLast(
-        (it) => hasSameUpdate(it) && (it.nodes ?? row.nodes) === row.nodes,
-      );
+    let [child, isEdited]: [Metadata, boolean] = [loop.checkpointMetadata, false];
+    for await (const step of ancestors(loop, (it) => isEdit(it) || it?.source === "input")) {
+      const rows = [...rowsOf(step.pendingWrites ?? []).values()];
+      const isUpdate = isUpdateAmidTurn(child, rows);
+      if (!isUpdate && !isEdit(child)) break;
+      [child, isEdited] = [step.metadata, isEdited || !isUpdate];
+      const twin = rows
+        .filter((it) => !it.over && !(isUpdate && isOnlyUpdate(it)))
+        .findLast((it) => hasSameUpdate(it) && (it.nodes ?? row.nodes) === row.nodes);
       if (!twin) continue;
       row.left = this.#left(writes);
-      if (twin.left === row.left) return wholeValues;
+      // Other updates have been applied on top of its own, as they are within one step.
+      if (twin.left === row.left || !isEdited) return wholeValues;
       throw new Rejected(
         "UPDATE_IN_DOUBT",
         "the same update came before the thread was edited, and the edit has changed its fields; " +
@@ -438,6 +442,16 @@ function bringsNoAnswer({ answers, reach, over }: Row): boolean {
 
 function isOnlyUpdate(row: Row): boolean {
   return bringsNoAnswer(row) && row.plain.length === 0 && row.questions.length === 0;
+}
+
+/**
+ * LangGraph saves an update with no answer as an input, but amid a turn it begins the step again.
+ *
+ * @param rows Those of the checkpoint's parent.
+ */
+function isUpdateAmidTurn(metadata: Metadata, rows: Row[]): boolean {
+  const latest = rows.at(-1);
+  return metadata?.source === "input" && !!latest?.nodes && isOnlyUpdate(latest);
 }
 
 function answersOf({ plain, answers }: Row): unknown[] {

@@ -196,21 +196,22 @@ NOTE_LAST_STEP = """UPDATE checkpoints SET versions = json_set(versions, '$.__la
 FINISHED = "finished"
 _KEPT_AT = "(SELECT parent || '~' FROM checkpoints WHERE ns = ?1 AND id = ?2)"
 _IS_COMMAND = "task GLOB 'command:*'"
-_WAS_COMMANDED = f"""EXISTS (SELECT 1 FROM writes
-  WHERE ns = ?1 AND checkpoint IN (c.parent, c.parent || '~') AND {_IS_COMMAND})"""
-# The latest checkpoint and its ancestors, back to the first whose parent was given a `Command`.
-SINCE_LAST_COMMAND = f"""WITH RECURSIVE line(id) AS (
-  SELECT max(id) FROM checkpoints WHERE ns = ?1
-  UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id
-  WHERE NOT {_WAS_COMMANDED})
-  SELECT parent, {_WAS_COMMANDED}, metadata_type, metadata
-  FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id ORDER BY c.id DESC"""
+# A root's checkpoint, or with NULL its latest, and a page of its ancestors. Each comes with the
+# rows of the `Command`s that its parent was given.
+COMMANDS_BEFORE = f"""WITH RECURSIVE line(id) AS (
+  SELECT coalesce(?, (SELECT max(id) FROM checkpoints WHERE ns = ''))
+  UNION SELECT parent FROM line CROSS JOIN checkpoints c ON c.ns = '' AND c.id = line.id LIMIT 100)
+  SELECT parent, metadata_type, metadata, w.type, w.data
+  FROM line CROSS JOIN checkpoints c ON c.ns = '' AND c.id = line.id LEFT JOIN writes w
+  ON w.ns = '' AND checkpoint IN (parent, parent || '~') AND {_IS_COMMAND} ORDER BY c.id DESC"""
 _KEEP = f"""UPDATE OR REPLACE writes
-  SET checkpoint = {_KEPT_AT}, path = iif(?4, '{FINISHED}', path)
+  SET checkpoint = {_KEPT_AT}, path = iif(?4, '{FINISHED}', path), task = {{}}
   WHERE ns = ?1 AND checkpoint IN (?3, ?3 || '~') AND {_KEPT_AT} NOTNULL"""
+# Each step numbers its rows from 1, so those that are kept are named for their step too.
+_IN_ITS_STEP = "iif(checkpoint = ?3, printf('command:%s:%09d', ?3, substr(task, 9)), task)"
 # These take a namespace, the oldest checkpoint, that of the writes, and whether they are finished.
-KEEP_COMMANDS = f"{_KEEP} AND {_IS_COMMAND}"
-KEEP_QUESTIONS = f"{_KEEP} AND channel = '__interrupt__'"
+KEEP_COMMANDS = f"{_KEEP.format(_IN_ITS_STEP)} AND {_IS_COMMAND}"
+KEEP_QUESTIONS = f"{_KEEP.format('task')} AND channel = '__interrupt__'"
 DROP_BEFORE = [
     f"DELETE FROM writes WHERE ns = ?1 AND checkpoint < ?2 AND checkpoint IS NOT {_KEPT_AT}",
     "DELETE FROM checkpoints WHERE ns = ? AND id < ?",
@@ -243,4 +244,5 @@ PAST = """WITH RECURSIVE line(id) AS (
   FROM line CROSS JOIN checkpoints c ON c.ns = ?1 AND c.id = line.id LEFT JOIN writes w
   ON w.ns = ?1 AND checkpoint IN (parent, parent || '~')
   AND (task GLOB ?3 || '*' OR task = ?4 AND channel = ?5 OR channel = '__interrupt__' AND ?6)
-  AND NOT w.type GLOB 'pieces:*' ORDER BY c.id DESC, length(task) DESC, task DESC"""
+  AND NOT w.type GLOB 'pieces:*'
+  ORDER BY c.id DESC, channel = '__interrupt__' DESC, length(task) DESC, task DESC"""

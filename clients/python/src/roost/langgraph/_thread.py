@@ -1,6 +1,7 @@
 """The changes to one LangGraph thread, as plans."""
 
 import functools
+import itertools
 import json
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -30,6 +31,7 @@ from ._outbox import TICKET_KEY, Save, Ticket
 from ._pieces import INLINE_BYTES, Piece, Tip, Tips, cut, split
 from ._reader import Reader, namespace
 from ._rows import REVISES_KEY, RIDERS_KEY
+from ._rows import Row as CommandRow
 from ._run import Run, require_watched, run_of
 from ._stored import ReadId, Stored
 from ._turn import LEASE, write_edit, write_under
@@ -264,7 +266,7 @@ class Thread(Reader):
     def keep_latest(self) -> Plan[None]:
         """Drops only what is older than what it saw, so a run may go on meanwhile."""
         drops: list[Statement] = []
-        queries: list[Query] = [(sql.LATEST, ()), (sql.SINCE_LAST_COMMAND, [""])]
+        queries: list[Query] = [(sql.LATEST, ()), (sql.COMMANDS_BEFORE, [None])]
         rows, line = (yield from or_empty(read(self._database, queries), [])) or ([], [])
         # After a replay inside a subgraph, the root's latest names where that goes on from.
         named = next((self._unpack(*row[2:]).get("parents") for row in rows if not row[0]), None)
@@ -290,7 +292,7 @@ class Thread(Reader):
             if self._unpack(*packed).get("source") != "loop":
                 drops += yield from self._note_of_last_step(ns)
             if not ns:
-                drops += self._keep_for_late_answers(line, oldest)
+                drops += yield from self._keep_for_late_answers(line, oldest)
             drops += [(drop, [ns, oldest]) for drop in sql.DROP_BEFORE]
             drops += [(sql.UNLIST_BEFORE, [ns, first]), (sql.EXPECT_NO_BRANCH, [ns, latest])]
         try:
@@ -301,17 +303,31 @@ class Thread(Reader):
                 raise conflict() from None
             raise
 
-    def _keep_for_late_answers(self, line: list[Row], oldest: str) -> Iterator[Statement]:
-        """The turn's last `Command` may come again, and so may the answer to an edited question."""
-        is_finished = False
-        for parent, was_commanded, *metadata in line:
-            if (source := self._unpack(*metadata).get("source")) == "input" or not parent:
-                return
-            is_finished |= source == "loop"
-            if parent < oldest and not is_finished:
-                yield sql.KEEP_QUESTIONS, ["", oldest, parent, False]
-            if parent < oldest and was_commanded:
-                yield sql.KEEP_COMMANDS, ["", oldest, parent, is_finished]
+    def _keep_for_late_answers(self, line: list[Row], oldest: str) -> Plan[list[Statement]]:
+        """The turn's last answer may come again, and so may each `Command` since, and the answer to
+        an edited question."""
+        keeps, is_finished = list[Statement](), False
+        while line:
+            for (parent, *metadata), found in itertools.groupby(line, lambda it: it[:3]):
+                if (source := self._unpack(*metadata).get("source")) == "input" or not parent:
+                    return keeps
+                is_finished |= source == "loop"
+                # One that is stored in pieces is never compared with a later `Command`.
+                packed = [it[3:] for it in found if it[3] and not it[3].startswith(sql.IN_PIECES)]
+                rows = [CommandRow(**self._unpack(*it)) for it in packed]
+                matters = any(
+                    it.questions or not (it.is_only_update and is_finished) for it in rows
+                )
+                if parent < oldest and not is_finished:
+                    keeps.append((sql.KEEP_QUESTIONS, ["", oldest, parent, False]))
+                if parent < oldest and matters:
+                    keeps.append((sql.KEEP_COMMANDS, ["", oldest, parent, is_finished]))
+                if not all(it.is_only_update or it.is_correction for it in rows):
+                    return keeps
+            page = yield from self._rows((sql.COMMANDS_BEFORE, [line[-1][0]]))
+            # A checkpoint that has been put again can be its own parent.
+            line = [it for it in page if (it[0] or "") < line[-1][0]]
+        return keeps
 
     def _note_of_last_step(self, ns: str) -> Plan[list[Statement]]:
         """Keeps the id that `_resuming.py` needs after an edit, since its checkpoint may go."""
