@@ -110,7 +110,6 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [retry_collapse](retry_collapse.md) | broken promise ("An overload ends when its work is done", and through it P5) | After a short overload, retries kept a busy fleet from getting anything done (fixed in part. It is open for retries that alone fill the CPU, and recovery can take over 20 s) |
 | [returned_pages_stay](returned_pages_stay.md) | broken promise | Pages that a database had given back stayed in the bucket, outside its quota (fixed; open in format 3 if memory is short, and for large databases whose owner dies first, until the database is next used) (fixed in part) |
 | [revocation_takes_7_s](revocation_takes_7_s.md) | security (D77) | A node that missed the announcement honours a revoked token |
-| [same_edit_refuses_answer](same_edit_refuses_answer.md) | needless refusal | A node that makes the same edit in place is refused after an update of that field |
 | [saves_reorder_parallel_calls](saves_reorder_parallel_calls.md) | wrong answer | After a resume, parallel calls got each other's answers and results (fixed in part) |
 | [sealed_in_a_whole_bucket_fault](sealed_in_a_whole_bucket_fault.md) | needless failover | A node was sealed while the whole bucket was at fault (open, and not reproduced) |
 | [search_forks_refused](search_forks_refused.md) | refusal, caused by the fix of fork_guest_reads_deleted_words | Most of 128 forks at once of a template with a search table get 429 (fixed in part) |
@@ -635,6 +634,7 @@ Most are named for their script in [tests/repro](../../tests/repro). When you ad
 | [s3_dates_round_up](s3_dates_round_up.md) | lost data | A restore to a time dropped earlier writes if the store rounds its dates up |
 | [salvage_left_in_doubt](salvage_left_in_doubt.md) | a test that failed with one draw of the simulator's dice | A deletion of a damaged database once ended with its outcome unknown |
 | [same_answer_is_refused](same_answer_is_refused.md) | needless refusal | The same answer, sent again after a node's error, got `ANSWER_IN_USE` |
+| [same_edit_refuses_answer](same_edit_refuses_answer.md) | needless refusal | A node that makes the same edit in place is refused after an update of that field |
 | [saved_keys_file_drops_keys](saved_keys_file_drops_keys.md) | other broken promise | A byte order mark locked every client out |
 | [scan_and_writer_deadlock](scan_and_writer_deadlock.md) | hang | Ordinary transactions on a database that had just woken deadlocked |
 | [scan_turns_unfair](scan_turns_unfair.md) | hang | One tenant's runaway queries failed every other tenant's cold reads |

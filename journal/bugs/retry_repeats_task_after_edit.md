@@ -10,4 +10,4 @@
 
 **Test.** `test_what_another_has_changed_of_the_state_changes_no_call`, and its twin in `given.test.ts`.
 
-**Cost.** A retry that makes another change [gets the old result](changed_state_gets_old_result.md) again.
+**Cost.** A retry that makes another change [can get the old result](changed_state_gets_old_result.md) again.

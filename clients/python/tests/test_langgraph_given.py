@@ -1,8 +1,9 @@
 """What a node has made of its state, and which of its messages it has picked, count in a call."""
 
-import contextlib
+import copy
 import itertools
 import threading
+import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, TypedDict
@@ -26,6 +27,10 @@ class Fields(TypedDict):
     payee: str
     items: list[Any]
     note: str
+
+
+class Note(TypedDict):
+    note: Any
 
 
 @dataclass
@@ -127,26 +132,127 @@ def test_what_another_has_changed_of_the_state_changes_no_call(
     assert len(calls) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/changed_state_gets_old_result.md"
-)
-def test_a_retry_that_makes_another_change_gets_no_old_result(
-    client: roost.Client, name: str
+def retried(node: Any, schema: Any, client: roost.Client) -> Any:
+    retry = RetryPolicy(initial_interval=0, jitter=False, max_attempts=4)
+    builder = StateGraph(schema).add_node("node", node, retry_policy=retry)
+    return builder.add_edge(START, "node").compile(RoostSaver(client))
+
+
+@pytest.mark.parametrize("schema", [Fields, Record, Model])
+@pytest.mark.parametrize("first", ["", "bob"])
+def test_a_retry_that_sets_another_value_gets_no_old_result(
+    client: roost.Client, name: str, schema: Any, first: str
 ) -> None:
-    payees, results = ["ann", "bob"], list[str]()
+    payees, results, calls = ["ann", "bob", "ann", "bob"], list[str](), list[str]()
+
+    def pay(state: Any) -> Any:
+        calls.append(own(state)["payee"])
+        return calls[-1]
 
     def node(state: Any) -> None:
-        state["payee"] = payees.pop(0)
-        results.append(task(lambda it: it["payee"])(state).result())
+        own(state)["payee"] = payees.pop(0)
+        results.extend(task(pay)(state).result() for _ in range(2))
         if payees:
             raise ConnectionError
 
-    retry = RetryPolicy(initial_interval=0, jitter=False)
-    builder = StateGraph(Fields).add_node(node, retry_policy=retry).add_edge(START, "node")
-    graph: Any = builder.compile(RoostSaver(client))
-    with contextlib.suppress(roost.Rejected):
-        graph.invoke({"payee": ""}, thread(name))
-    assert results != ["ann", "ann"]
+    retried(node, schema, client).invoke({"payee": first, "items": [], "note": ""}, thread(name))
+    assert results == ["ann", "ann", "bob", "bob"] * 2
+    assert calls == results[:4]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/changed_state_gets_old_result.md"
+)
+def test_nor_does_one_that_edits_a_list(client: roost.Client, name: str) -> None:
+    payees, results = ["ann", "bob"], list[str]()
+
+    def node(state: Any) -> None:
+        state["items"][:] = [payees.pop(0)]
+        results.append(task(lambda it: it["items"][0])(state).result())
+        if payees:
+            raise ConnectionError
+
+    retried(node, Fields, client).invoke({"items": []}, thread(name))
+    assert results == ["ann", "bob"]
+
+
+# Each makes one edit of a value, which is then given as it was, and as an update has left it.
+EDITS: dict[str, tuple[Callable[[Any, Any], Any], Any, Any]] = {
+    "in front": (lambda it, x: it.insert(0, x) or it, ["a"], ["a", "b"]),
+    "at the end": (lambda it, x: it.append(x) or it, [{"a": []}], [{"a": []}, "b"]),
+    "in an empty list": (lambda it, x: it.append(x) or it, [], ["b"]),
+    "at both ends": (lambda it, x: [x, *it, x], ["a"], ["a", "b"]),
+    "before the last": (lambda it, x: it.insert(-1, x) or it, ["a", "b"], ["a", "b", "c"]),
+    "of the first": (lambda it, x: it[0].update(a=x) or it, [{}], [{}, {}]),
+    "of a key": (lambda it, x: it.update(a=x) or it, {"a": "z"}, {"a": "z", "b": "z"}),
+    "under a key": (lambda it, x: it["a"].append(x) or it, {"a": []}, {"a": [1], "b": 1}),
+    "of a set": (lambda it, x: it.add(x) or it, {"a"}, {"a", "b"}),
+    "of a text": (lambda it, x: x + it, "a", "ab"),
+    "of a count": (lambda it, x: (it or 0) + len(x), None, 5),
+}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+@pytest.mark.parametrize("second", ["ann", "bobby"])
+@pytest.mark.parametrize("failing", [None, 0, 1])
+def test_an_edit_counts_without_the_rest_of_its_field(
+    client: roost.Client, name: str, edit: str, second: str, failing: int | None
+) -> None:
+    (change, first, updated), results, outages = EDITS[edit], list[Any](), [failing]
+
+    def node(state: Any) -> None:
+        state["note"] = change(state["note"], ["ann", second][run])
+        if run in outages:
+            outages.clear()
+            raise ConnectionError
+        results.append(task(lambda _: uuid.uuid4().hex)(state).result())
+        interrupt("done?")
+
+    graph, run = retried(node, Note, client), 0
+    graph.invoke({"note": copy.deepcopy(first)}, thread(name))
+    answer: Any = Command(resume="yes", update={"note": copy.deepcopy(updated)})
+    run = 1
+    if second == "ann":
+        assert "__interrupt__" not in graph.invoke(answer, thread(name))
+    else:
+        with pytest.raises(roost.Rejected, match="CALL_CHANGED"):
+            graph.invoke(answer, thread(name))
+    assert len({*results}) == 1
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_a_retry_that_makes_the_same_edit_runs_no_task_again(
+    client: roost.Client, name: str, edit: str
+) -> None:
+    (change, first, _), calls, outages = EDITS[edit], list[Any](), [1, 1]
+
+    def node(state: Any) -> None:
+        state.update(note=change(state["note"], "ann"), status="begun")
+        task(lambda it: calls.append(it.update(status="reserved")))(state).result()
+        task(lambda it: calls.append(it))(state).result()
+        state["status"] = "paid"
+        if outages and outages.pop():
+            raise ConnectionError
+        interrupt("done?")
+
+    graph = retried(node, Note, client)
+    graph.invoke({"note": copy.deepcopy(first)}, thread(name))
+    assert len(calls) == 2
+
+
+@pytest.mark.parametrize("pick", [lambda it: it.pop(), lambda it: it[-1].update(is_due=True)])
+def test_an_edit_that_an_update_has_moved_to_another_item_is_another(
+    client: roost.Client, name: str, pick: Any
+) -> None:
+    def node(state: Any) -> None:
+        pick(state["items"])
+        use(state["items"], "CALL_CHANGED")
+
+    graph = only(node, Fields).compile(RoostSaver(client))
+    graph.invoke({"items": [{"to": "ann"}]}, thread(name))
+    answer: Any = Command(resume="yes", update={"items": [{"to": "eve"}, {"to": "bob"}]})
+    with pytest.raises(roost.Rejected, match="CALL_CHANGED"):
+        graph.invoke(answer, thread(name))
 
 
 def use(value: Any, code: str) -> Any:

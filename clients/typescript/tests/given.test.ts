@@ -116,6 +116,94 @@ test.for(["a task", "a neighbour", "an earlier attempt"])(
 );
 
 type Node = (state: Fields) => unknown;
+
+function retried(node: Node) {
+  const retryPolicy = { initialInterval: 0, jitter: false, logWarning: false, maxAttempts: 4 };
+  const run = async (state: Fields) => {
+    await node(state);
+    return {};
+  };
+  const builder = new StateGraph(State).addNode("node", run, { retryPolicy });
+  return builder.addEdge(START, "node").compile({ checkpointer });
+}
+
+test.for(["", "bob"])("a retry that sets another value gets no old result: %j", async (payee) => {
+  const [payees, results] = [["ann", "bob", "ann", "bob"], [] as string[]];
+  const pay = vi.fn((state: Fields) => state.payee);
+  const graph = retried(async (state) => {
+    state.payee = String(payees.shift());
+    for (const _ of "12") results.push(await task("pay", pay)(state));
+    if (payees.length > 0) throw new Error("down");
+  });
+  await graph.invoke({ payee }, newThread());
+  expect(results.join(" ")).toBe("ann ann bob bob ann ann bob bob");
+  expect(pay).toHaveBeenCalledTimes(4);
+});
+
+// Each makes one edit of a value, which is then given as it was, and as an update has left it.
+const EDITS: [string, (value: never, x: string) => unknown, unknown, unknown][] = [
+  ["in front", (it: unknown[], x) => it.unshift(x) && it, ["a"], ["a", "b"]],
+  ["at the end", (it: unknown[], x) => it.push(x) && it, [{ a: [] }], [{ a: [] }, "b"]],
+  ["in an empty list", (it: unknown[], x) => it.push(x) && it, [], ["b"]],
+  ["at both ends", (it: unknown[], x) => [x, ...it, x], ["a"], ["a", "b"]],
+  ["before the last", (it: unknown[], x) => it.splice(-1, 0, x) && it, [..."ab"], [..."abc"]],
+  ["of the first", (it: [object], a) => Object.assign(it[0], { a }) && it, [{}], [{}, {}]],
+  ["of a key", (it: object, a) => Object.assign(it, { a }), { a: "z" }, { a: "z", b: "z" }],
+  ["under a key", (it: { a: unknown[] }, x) => it.a.push(x) && it, { a: [] }, { a: [1], b: 1 }],
+  ["of a set", (it: Set<string>, x) => it.add(x), new Set("a"), new Set("ab")],
+  ["of a map", (it: Map<string, string>, x) => it.set("a", x), new Map(), new Map([["b", "z"]])],
+  ["of a text", (it: string, x) => x + it, "a", "ab"],
+  ["of a count", (it: number | null, x) => (it ?? 0) + x.length, null, 5],
+];
+
+test.for(EDITS)("an edit counts without the rest of its field: %s", async ([, edit, ...notes]) => {
+  for (const second of ["ann", "bobby"]) {
+    for (const failing of [-1, 0, 1]) {
+      const [pay, thread] = [vi.fn((_: unknown) => "paid"), newThread()];
+      let [run, outage] = [0, failing];
+      const graph = retried(async (state) => {
+        state.note = edit(state.note as never, run ? second : "ann");
+        if (run === outage) {
+          outage = -1;
+          throw new Error("down");
+        }
+        interrupt(await task("pay", pay)(state));
+      });
+      await graph.invoke({ note: structuredClone(notes[0]) }, thread);
+      const update = { note: structuredClone(notes[++run]) };
+      const told = await graph.invoke(new Command({ resume: "yes", update }), thread).then(
+        (state) => ("__interrupt__" in state ? "asked again" : "done"),
+        (error) => error.code,
+      );
+      expect([failing, told]).toEqual([failing, second === "ann" ? "done" : "CALL_CHANGED"]);
+      expect(pay).toHaveBeenCalledTimes(1);
+    }
+  }
+});
+
+test.for(EDITS)("a retry with the same edit runs no task again: %s", async ([, edit, note]) => {
+  const reserve = vi.fn((state: Fields) => Object.assign(state, { payee: "reserved" }).payee);
+  const pay = vi.fn((_: unknown) => "paid");
+  let outages = 2;
+  const graph = retried(async (state) => {
+    Object.assign(state, { note: edit(state.note as never, "ann"), payee: "begun" });
+    await task("reserve", reserve)(state);
+    state.payee = await task("pay", pay)(state);
+    if (outages-- > 0) throw new Error("down");
+  });
+  await graph.invoke({ note: structuredClone(note) }, newThread());
+  expect([reserve.mock.calls.length, pay.mock.calls.length]).toEqual([1, 1]);
+});
+
+test("an edit that an update has moved to another item is another", async () => {
+  const mark = (items: object[]) => Object.assign(Object(items.at(-1)), { isDue: true });
+  for (const pick of [(items: object[]) => items.pop(), mark]) {
+    const node: Node = ({ items }) => pick(items) && use(items, "CALL_CHANGED");
+    const update = { items: [{ to: "eve" }, { to: "bob" }] };
+    expect(await answered(node, { items: [{ to: "ann" }] }, update)).toBe("CALL_CHANGED");
+  }
+});
+
 const inSubgraph = (options: object) => (node: Node) => {
   const graph = only(node).compile(options);
   return (state: Fields) => graph.invoke(state);
@@ -191,3 +279,20 @@ test.for(Object.entries(UNMEANT))("a sound node's runs may differ in %s", async 
     expect(await answered(node, { note: declined({ account: 1 }) })).toBe("done");
   }
 });
+
+test.for(["the node", "its task"])(
+  "an edit by %s counts once beside the node's next",
+  async (by) => {
+    const graph = only(async ({ items }) => {
+      const edit = () => items.push({ by });
+      if (by === "the node") edit();
+      await task("work", () => (by === "its task" ? edit() : 0))();
+      if (by === "the node") items.push({ by: "again" });
+      interrupt("done?");
+    }).compile({ checkpointer });
+    const thread = newThread();
+    await graph.invoke({ items: [] }, thread);
+    const { items } = await graph.invoke(new Command({ resume: "yes" }), thread);
+    expect(items).toEqual(by === "the node" ? [{ by }, { by: "again" }] : [{ by }]);
+  },
+);

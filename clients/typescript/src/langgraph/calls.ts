@@ -11,7 +11,7 @@ import { Rejected } from "../errors.js";
 import { areApart, type Origin } from "./branches.js";
 import { isSame as isEqual } from "./commands.js";
 import { digestOf } from "./digests.js";
-import type { Given } from "./given.js";
+import { type Edits, type Given, haveSameEdit } from "./given.js";
 import { EDIT } from "./in-place.js";
 import type { Loop, Task } from "./private-types.js";
 
@@ -35,8 +35,8 @@ type Identity = [
   /** If it differs in that way from the equal call before it: whether each of the two was awaited. */
   wereAwaited?: [boolean, boolean] | null,
   task?: string | null,
-  /** A digest of each field that it was given by name, and that had changed in place. */
-  edits?: Record<string, string>,
+  /** Digests of each field that it was given by name, and that had changed in place. */
+  edits?: Edits,
   /** No call and no earlier attempt can have made those. */
   areEditsOwn?: boolean,
 ];
@@ -142,7 +142,7 @@ export class Calls {
     );
     const [{ func }, hidden] = [callee, [callee.func]];
     hidden.push(digestOf(callee.settings, hidden));
-    const [[named, edits], areOwn] = [given.named(args), !given.hasBeenUsed];
+    const [[named, edits], areOwn] = [given.passOn(args), !given.hasBeenUsed];
     given.hasBeenUsed = true;
     const digest = (
       all: unknown[],
@@ -186,7 +186,7 @@ export class Calls {
           it.identity[2] === twins &&
           (has(it, plain) ||
             has(it, byIds) ||
-            (has(it, byNames) && this.#hasSameEdits(it, edits))) &&
+            (has(it, byNames) && this.#hasSameEdits(it, edits, given))) &&
           !it.isBusy &&
           !this.#ofAttempt.has(it) &&
           (this.#loop.skipDoneTasks || !it.takers),
@@ -232,15 +232,15 @@ export class Calls {
    * A name stands for the state as it was given, so its node must have changed that alike.
    *
    * A resume lacks the edits of the calls and the neighbours that have finished. A retry has those that
-   * its earlier attempts made after the call, so there nothing can be compared.
+   * its earlier attempts made after the call, so only what it has set itself counts.
    */
-  #hasSameEdits(slot: Slot, edits: Record<string, string>): boolean {
-    if (!this.#unclaimed?.has(slot)) return true;
+  #hasSameEdits(slot: Slot, edits: Edits, given: Given): boolean {
     const [saved = {}, areOwn] = [slot.identity[8], slot.identity[9]];
-    const mayLackSome =
-      !areOwn || this.#loop.checkpointPendingWrites.some(([key]) => key.startsWith(EDIT));
-    const names = Object.keys(mayLackSome ? edits : { ...saved, ...edits });
-    return names.every((it) => edits[it] === saved[it]);
+    let names = Object.keys(edits);
+    if (!this.#unclaimed?.has(slot)) names = [...given.varied];
+    else if (areOwn && !this.#loop.checkpointPendingWrites.some(([key]) => key.startsWith(EDIT)))
+      names.push(...Object.keys(saved));
+    return names.every((it) => haveSameEdit(edits, saved, it));
   }
 
   /** An earlier release did not say whose call a result was, and parallel tools race. */

@@ -232,7 +232,7 @@ class Guard {
     const putWrites = (...args: Parameters<typeof checkpointer.putWrites>): Promise<unknown> =>
       outbox.inOrder(args[2], () => checkpointer.putWrites(...args));
     loop.putWrites = (taskId, writes, isCached) => {
-      if (loop.tasks[taskId] && writes.some(([it]) => isResult(it))) this.#edits?.save();
+      if (loop.tasks[taskId] && writes.some(([it]) => isResult(it))) this.#edits?.save(taskId);
       try {
         Object.assign(loop, { checkpointer: { putWrites } });
         put(taskId, [...writes], isCached);
@@ -368,7 +368,8 @@ class Guard {
         try {
           this.#tasksAtWork += Number(isCalledTask);
           attempt.stopIfGivenUp();
-          if (given) given.hasBeenUsed = true;
+          if (isCalledTask && !given) this.#edits?.noteCall(task.id);
+          given?.beginRetry();
           given ??= new Given(input, outer?.given);
           const guarded = this.#guarded(task, attempt, given, config);
           return await asking(() => unhurried(attempt.watching(proc), input, guarded, signals));

@@ -38,6 +38,9 @@ export class EditsInPlace {
   readonly #stored: Map<string, Edit>;
   readonly #parts: Map<string, unknown[]>;
   readonly #edited = new Set<string>();
+  /** The fields as each called task found them. Those that found a field alike share its parts. */
+  readonly #found = new Map<string, Map<string, unknown[]>>();
+  #lastFound: Map<string, unknown[]>;
 
   constructor(loop: Loop) {
     const rows = loop.skipDoneTasks ? loop.checkpointPendingWrites : [];
@@ -45,13 +48,26 @@ export class EditsInPlace {
     this.#loop = loop;
     this.#stored = new Map(edits.map(([key, , it]) => [key.slice(EDIT.length), it as Edit]));
     this.#parts = new Map(this.#fields().map(([name, it]) => [name, partsOf(it.get())]));
+    this.#lastFound = this.#parts;
   }
 
-  /** Call it just before a node's result is saved. */
-  save({ isLast = false } = {}): void {
+  /** What a node has edited before it calls a task is no part of that task's result. */
+  noteCall(taskId: string): void {
+    const fields = this.#fields().map(([name, channel]): [string, unknown[]] => {
+      const [last = [], now] = [this.#lastFound.get(name), partsOf(channel.get())];
+      return [name, areSameParts(now, last) ? last : now];
+    });
+    this.#lastFound = new Map(fields);
+    this.#found.set(taskId, this.#lastFound);
+  }
+
+  /** Call it just before a task's result is saved, and with no task once the step has ended. */
+  save(taskId?: string): void {
+    const found = this.#found.get(taskId ?? "");
+    this.#found.delete(taskId ?? "");
     for (const [name, channel] of this.#fields()) {
       const [before = [], now] = [this.#parts.get(name), partsOf(channel.get())];
-      if (areSameParts(now, before)) continue;
+      if (areSameParts(now, before) || areSameParts(now, found?.get(name) ?? [])) continue;
       const stored = this.#stored.get(name);
       const value = isDelta(channel) ? channel.get() : channel.checkpoint();
       const isSound = !stored || (stored.version !== null && isSame(stored.value, value));
@@ -59,7 +75,7 @@ export class EditsInPlace {
       if (stored) this.#stored.set(name, isSound ? stored : edit);
       this.#parts.set(name, now);
       this.#edited.add(name);
-      if (!isLast) this.#loop.putWrites(EDIT + name, [[RESUME, edit]]);
+      if (taskId) this.#loop.putWrites(EDIT + name, [[RESUME, edit]]);
     }
   }
 
@@ -67,7 +83,7 @@ export class EditsInPlace {
   finish(): void {
     const { channels, outputKeys, _deltaChannelsForcedSnapshot: storedWhole } = this.#loop;
     // A node that has only taken an answer saves no result.
-    this.save({ isLast: true });
+    this.save();
     for (const name of [...this.#edited, ...this.#stored.keys()]) {
       if (isDelta(channels[name])) storedWhole.add(name);
     }

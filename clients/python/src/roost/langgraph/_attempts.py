@@ -202,10 +202,9 @@ class GuardedProc:
         stop_unless_runner(self.outer)
         stop_if_given_up(self.outer)
         run, configurable = self._run, config["configurable"]
-        # A retry is given what the attempt before it has made of the input.
         if self.latest and self.latest.given.value is given:
             own = self.latest.given
-            own.has_been_used = True
+            own.begin_retry()
         else:
             own = Given(given, self.outer.given if self.outer else None)
         attempt = Attempt(

@@ -20,7 +20,7 @@ from langgraph.checkpoint.base import PendingWrite
 from .._errors import Rejected
 from ._captures import captured_by
 from ._fingerprints import fingerprint, gist, is_same
-from ._given import Given
+from ._given import Given, have_same_edit
 from ._in_place import edits_in
 from ._rows import CALL, Rider
 
@@ -52,8 +52,8 @@ class Record(NamedTuple):
     """A digest of its tool's input and, in a parallel branch, of what its function has captured."""
     task: str = ""
     """The id of its `@task`. A record is stored as a list, so a new field goes at the end."""
-    edits: Mapping[str, str] = {}
-    """A digest of each field that it was given by name, and that had changed in place."""
+    edits: Mapping[str, list[str]] = {}
+    """Digests of each field that it was given by name, and that had changed in place."""
     are_edits_own: bool = False
     """No call and no earlier attempt can have made them."""
 
@@ -148,7 +148,7 @@ class Calls:
         if (detailed := of(has_error_fields=True)) != digest:
             exact = detailed, of(given.value, has_error_fields=True)
         by_ids = of(has_error_fields=True, rank_of=given.id_of)
-        digests, edits = sorted({*loose, *exact, by_ids}), given.edits(used)
+        digests, edits = sorted({*loose, *exact, by_ids}), given.pass_on(used)
         are_own, given.has_been_used = not given.has_been_used, True
         settings = gist(call.callee, note_object=objects.append)
         objects = [part for it in objects for part in captured_by(it, set())]
@@ -173,7 +173,7 @@ class Calls:
             )
             if self._is_order_unknown(tally, record) and not self._may_swap(record):
                 raise _in_doubt(names[0], "parallel branches gave it the same arguments")
-            slot = self._match(tally, kind, record, *exact, by_ids)
+            slot = self._match(tally, kind, record, given, *exact, by_ids)
             slot = slot or self._rival(kind, record, call.arguments)
             free = ((kind, it) for it in itertools.count(position))
             slot = slot or next(it for it in free if it not in self._records)
@@ -219,7 +219,14 @@ class Calls:
             self._by_digest[digest, record.twins].add(slot)
 
     def _match(
-        self, tally: Tally, kind: Kind, call: Record, plain: str, named: str, by_ids: str
+        self,
+        tally: Tally,
+        kind: Kind,
+        call: Record,
+        given: Given,
+        plain: str,
+        named: str,
+        by_ids: str,
     ) -> Slot | None:
         """A retry leaves a call that is still running behind, so the highest slot is the one.
 
@@ -231,21 +238,22 @@ class Calls:
             for slot in self._by_digest[digest, call.twins]
             if slot not in tally.slots and slot not in self.running
             if slot[0] == kind and _is_namesake(self._records[slot], call)
-            if digest in (plain, by_ids) or self._has_same_edits(slot, call)
+            if digest in (plain, by_ids) or self._has_same_edits(slot, call, given)
         ]
         return max(found)[-1] if found else None
 
-    def _has_same_edits(self, slot: Slot, call: Record) -> bool:
+    def _has_same_edits(self, slot: Slot, call: Record, given: Given) -> bool:
         """A name stands for the state as it was given, so its node must have changed that alike.
 
         A resume lacks the edits of the calls and the neighbours that have finished. A retry has
-        those that its earlier attempts made after the call, so there nothing can be compared.
+        those that its earlier attempts made after the call, so only what it has set itself counts.
         """
-        if (saved := self._unclaimed.get(slot)) is None:
-            return True
-        if saved.are_edits_own and not any(map(edits_in, self._stored.values())):
-            return call.edits == saved.edits
-        return call.edits.items() <= saved.edits.items()
+        saved, names = self._records[slot], {*call.edits}
+        if slot not in self._unclaimed:
+            names = {*given.varied}
+        elif saved.are_edits_own and not any(map(edits_in, self._stored.values())):
+            names |= {*saved.edits}
+        return all(have_same_edit(call.edits, saved.edits, it) for it in names)
 
     def _rival(self, kind: Kind, call: Record, arguments: Any) -> Slot | None:
         """What an earlier run called here, with other arguments, and this one has not asked for.

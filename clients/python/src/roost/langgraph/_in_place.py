@@ -9,6 +9,7 @@ a resume runs those on the checkpoint's values, and only then puts the row's val
 """
 
 import dataclasses
+import functools
 import itertools
 import operator
 from collections import deque
@@ -40,14 +41,31 @@ class Parts:
         while level := self._parts[done:]:
             done += len(level)
             found = [it for it in level if type(it) not in _ATOMS]
-            holders = [it if type(it) in _PLAIN else _contents(it) for it in found]
+            holders = [it if type(it) in _PLAIN else contents(it) for it in found]
             self._sizes += map(len, holders)
-            for it, contents in itertools.compress(zip(found, holders, strict=True), holders):
+            for it, held in itertools.compress(zip(found, holders, strict=True), holders):
                 if id(it) not in seen:
                     seen.add(id(it))
-                    self._parts += (
-                        [*contents, *contents.values()] if type(contents) is dict else contents
-                    )
+                    self._parts += [*held, *held.values()] if type(held) is dict else held
+
+    @property
+    def value(self) -> Any:
+        return self._parts[0]
+
+    def contents_of(self, part: Any) -> Any:
+        """The `contents` that it had when these were noted."""
+        return self._contents.get(id(part), [])
+
+    @functools.cached_property
+    def _contents(self) -> dict[int, Any]:
+        found, rest = dict[int, Any](), iter(self._parts[1:])
+        holders = (it for it in self._parts if not is_atom(it))
+        for it, size in zip(holders, self._sizes, strict=True):
+            if size and id(it) not in found:
+                found[id(it)] = first = [*itertools.islice(rest, size)]
+                if isinstance(it, BaseModel | dict):
+                    found[id(it)] = dict(zip(first, itertools.islice(rest, size), strict=True))
+        return found
 
     def __iter__(self) -> Iterator[Any]:
         return iter(self._parts)
@@ -60,7 +78,11 @@ class Parts:
         return all(type(one) is type(two) in _ATOMS and one == two for one, two in others)
 
 
-def _contents(it: Any) -> Any:
+def is_atom(it: Any) -> bool:
+    return type(it) in _ATOMS
+
+
+def contents(it: Any) -> Any:
     if isinstance(it, BaseModel):
         return vars(it) | (it.__pydantic_extra__ or {})
     if isinstance(it, dict):
