@@ -10,6 +10,8 @@ That is wrong where the order matters, as when the answer is "the first".
 **Why it stays.** For a plain dict, no saver can be right for all programs. `dict.fromkeys(a_set)` has another order in the process that resumes, and means nothing by it. A node that sorts its options anew can give the very same two mappings.
 A refusal would mend the second, and stop the first at every resume, though only in production, where another process resumes. `test_what_differs_between_the_runs_of_a_sound_node_is_no_change` and its twin in `given.test.ts` pin the first.
 
-**Left to try.** An independent reader found that this argument does not hold for an `OrderedDict`, whose equality counts its order. Its digest could count that too.
+**An `OrderedDict`** is not covered by that argument, since its equality counts its order. But LangGraph's serializer loads one as a plain dict, at the top of a value and inside one. So one from the state or from a task's result has its class in the first run and lacks it in the second, and to count its order would refuse that sound resume.
+
+**Left to try.** A digest for each such part, which is compared only if both runs have it. A call's record has room for that, and a question's id has none.
 
 **Test.** `tests/repro/ids_and_errors_pass_for_equal.py` with `order`, and with `js` too, is expected to fail. The control adds a plain field that differs.

@@ -16,6 +16,9 @@ Both scripts held with that. It was left out because two tests failed, with no t
 
 The salt cannot come from the baton and the body alone: two processes that were forked with one baton would then have their equal writes taken for copies.
 
+**A second look,** by reading. A salt that is derived from the request's key, and not drawn, should mend the first test and leave each seed its draws. But no salt helps the first request after a fork. Two workers that inherit one stream and each send `UPDATE hits SET n = n + 1` send the same bytes as a proxy's repeat.
+The patch would acknowledge both and apply one, and then give both the same next baton, so it would go on losing their equal writes. Today both apply. So a repeat must get `BATON_REUSED`, and not the stored reply. That needs a second key in each record, since a node's own repeat of a request must still get that reply. It has not been built.
+
 **What no fix can reach.** A close writes nothing to the bucket. So the next owner finds the same bucket whether a stream was closed or left open, and in the second case its baton must work. The only way out is a commit for every close, also for read-only tokens.
 
 **Tests.** `used_baton_runs_again` and `hrana_departs_from_spec` are expected to fail.
