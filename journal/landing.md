@@ -38,7 +38,7 @@ Our first guess, that `nice` had starved Azurite, was at best a part: it was at 
 |---|---|---|---|
 | Four fleets at once | 13,200 | 25 s | 4 tests of 4 failed, and 4 of 11 nodes gave up a term |
 | One at a time | 15,600, of which 5,800 were needless copies | 30 s | not run |
-| One at a time, with `--bucket-writes-per-s 150` | about 6,500 | 13 s | all passed, with no needless takeover |
+| One at a time, with `--bucket-writes-per-s 150` | 6,800 | 13 s | all passed, with no needless takeover |
 
 Each figure is of one run. Our second guess, that a joiner sends 23 listings at once, was a misreading: `others` in that warning counts overdue requests of every kind.
 
@@ -55,13 +55,14 @@ These ran on `21bbe988`, on four cores, 5 to 14 at once and beside each other or
 |---|---|---|
 | The fleet tests | 3 of 276 | 3, of two causes |
 | The engine's tests; those of the host, the bucket, the lab, the API and the commands | 2; 3, and the unit tests 7 to 300 | 0 |
-| The plain scripts | 436 | 0 |
+| The plain scripts; those that wait | 436; 15 | 0 |
 | Nine timed scripts with the least margin or most chance | 5 each | 0 |
 | The Python and TypeScript suites | 1 each | 0 |
 | The stock clients but for Rust's, the console and the example | 3 each | 0 |
 
 - [A test crashed as it dropped its bucket](bugs/dropped_bucket_crashes_test.md).
 - `a_flood_of_greedy_queries_fails_for_want_of_memory_and_the_node_lives` failed twice. A node runs slow SQL at a tenth of the usual priority, and beside busy loops it got 3.7 s of CPU in 50. The test is unchanged, and now runs last and alone.
+- `roost dev` prints its nodes a quarter of a second before they all know each other, in 48 starts of 48. A database that is made then may move, and the stock clients' tests would kill the wrong node, or find no owner. None was seen to fail. Their rigs now wait until the nodes have met, and TypeScript's test of a lease asks `roost_owner()`, as its others do.
 - By reading, `rust` starved itself. Each of the simulator's tests of seeds takes a thread for every core, and those began together with the fleets and stores, at the same priority. They are now the step `simulator`, at `nice` 15, and nothing that runs by the real clock is niced.
 - In the first full run, `repro` began 55 s before `rust` had ended. Its scripts have sessions of their own, by which Linux shares the cores, so it now waits for `rust` and `stores`.
 

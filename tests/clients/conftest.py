@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import tempfile
+import time
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,11 +37,20 @@ class Fleet:
     def token(self, *flags):
         return token_command(self.keys, "create", *flags) if self.keys else ""
 
-    def describe(self, database, node=None):
-        url = f"{(node or self.nodes[0]).url}/db/{database}"
+    def get(self, node, path):
         headers = {"Authorization": f"Bearer {self.token('--admin')}"}
-        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as reply:
+        with urllib.request.urlopen(urllib.request.Request(node.url + path, headers=headers)) as reply:
             return json.load(reply)
+
+    def describe(self, database, node=None):
+        return self.get(node or self.nodes[0], f"/db/{database}")
+
+    def wait_until_met(self):
+        """A database that is made before the nodes have met may change its owner soon afterwards."""
+        deadline = time.monotonic() + 90
+        while any(len(self.get(node, "/fleet")["nodes"]) != len(self.nodes) for node in self.nodes):
+            assert time.monotonic() < deadline, "the nodes did not meet"
+            time.sleep(0.02)
 
     def owner_and_other(self, database):
         owner = self.describe(database)["owner"]
@@ -65,7 +75,9 @@ def running_fleet(with_keys=False):
                 banner += dev.stdout.readline() or pytest.fail("roost dev did not start")
             found = re.findall(r"(\w+) +(\S+) +pid (\d+)", banner)
             *nodes, _bucket = [Node(name, url, int(pid)) for name, url, pid in found]
-            yield Fleet(nodes, banner[banner.index("curl ") :], data if with_keys else None)
+            fleet = Fleet(nodes, banner[banner.index("curl ") :], data if with_keys else None)
+            fleet.wait_until_met()
+            yield fleet
         finally:
             dev.send_signal(signal.SIGINT)
             dev.wait()

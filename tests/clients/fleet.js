@@ -6,6 +6,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 export const ROOST =
@@ -27,6 +28,19 @@ export async function startFleet({ size = 3, flags = [], withKeys = false } = {}
   }
   if (nodes.length < size) throw new Error("roost dev did not start");
   dev.stdout.resume();
+  const headers = withKeys ? { Authorization: `Bearer ${token("create", "--admin")}` } : {};
+  const get = async (node, path) => (await fetch(`${node.url}${path}`, { headers })).json();
+  // A database that is made before the nodes have met may change its owner soon afterwards.
+  const deadline = Date.now() + 90_000;
+  for (const node of nodes) {
+    while (size > 1 && (await get(node, "/fleet")).nodes?.length !== size) {
+      if (Date.now() > deadline) {
+        dev.kill("SIGINT");
+        throw new Error("the nodes did not meet");
+      }
+      await sleep(20);
+    }
+  }
 
   return {
     nodes,
@@ -34,8 +48,7 @@ export async function startFleet({ size = 3, flags = [], withKeys = false } = {}
     url: (database, node = nodes[0], scheme = "http") => `${node.url.replace("http", scheme)}/db/${database}/`,
     /** The database's owner, and another node. */
     async ownerAndOther(database) {
-      const headers = withKeys ? { Authorization: `Bearer ${this.token("--admin")}` } : {};
-      const { owner } = await (await fetch(`${nodes[0].url}/db/${database}`, { headers })).json();
+      const { owner } = await get(nodes[0], `/db/${database}`);
       return [nodes.find((n) => n.name === owner), nodes.find((n) => n.name !== owner)];
     },
     async stop() {

@@ -160,10 +160,9 @@ test("a run keeps its lease through the death of its database's owner", async ()
   const own = new Client(fleet.urls);
   const saver = new RoostSaver(own);
   const { graph, thread, finish } = await approved(saver);
-  const found = await own
-    .database(await saver.databaseName(thread.configurable.thread_id))
-    .describe();
-  process.kill(Number(fleet.nodes.find(({ name }) => name === found?.owner)?.pid), "SIGKILL");
+  const db = own.database(await saver.databaseName(thread.configurable.thread_id));
+  const owner = (await db.execute("SELECT roost_owner()")).rows[0]?.[0];
+  process.kill(Number(fleet.nodes.find(({ name }) => name === owner)?.pid), "SIGKILL");
   await expect(graph.invoke(yes, thread)).rejects.toMatchObject(held);
   await finish();
 });
