@@ -241,3 +241,8 @@ None of these was changed. In order of the seconds that they would gain:
 - A seal that has taken several times as long as its fellows should get a second sealer, from among the peers that are not strained. The rule against that is for a link which all of them share.
 - A node that is short of CPU should shed databases, or leave its door, even while its link counts as full.
 - A failover should read less for each database.
+
+## The quarter on 18 nodes
+
+**The question.** Does the quarter hold on 18 nodes of 8 cores with the build that is to land, once the test bucket has twice the machines of the first try? If so, what makes its p99, and what do the changes for speed gain there?
+One machine carries a third of that load, and has no links to fill. The cluster is the workload's own: 18 nodes of 8 cores, 28 machines of 4 for the bucket, 12 of 8 for the load, and one that checks. It is borrowed twice, before the changes and after them.
