@@ -134,6 +134,7 @@ When you add a file, add its line here.
 - [layers](layers.md): Splitting `node`, untying the circle in `engine`, and why `engine` still depends on `protocol`.
 - [one-way-in](one-way-in.md): Every point at which a commit can wait, three lanes in place of two windows and a shedder, and a sieve for hopeless retries.
 - [own-http2](own-http2.md): HTTP/2 on the `h2` library alone, and a server of our own that was measured and not taken.
+- [lag](lag.md): A node whose commits wait far longer than its peers' hands its databases over, as fast as its budget allows.
 - [placement-by-load](placement-by-load.md): Busy nodes assign homes in one record, and hand databases over warm.
 - [memory](memory.md): One ledger of memory by tenant, what it replaced, and the margin that it needs.
 - [memory-of-waits](memory-of-waits.md): Waits share calls and a part of the ledger of their own. What a waiting request really holds.

@@ -6,6 +6,8 @@
 
 **Cause.** A node [races its peers](../health-by-race.md) only if about one request in four of a kind fails or takes over 1 s.
 
+A node with ten commits a second or more now [hands its databases over](../lag.md) if they wait three times as long as its peers', unless `--rebalance` is off.
+
 **Test.** `a_node_whose_route_is_eight_times_slower_than_its_peers_hands_over`, in the simulator's `health.rs`, is expected to fail.
 
 **A busy node can be far slower, and stay for about 45 s.** On many machines, two nodes behind a slow machine of the bucket kept their databases for 200 s, with a commit's p99 at 12 s and requests unanswered, which breaks P5.

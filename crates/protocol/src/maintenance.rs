@@ -13,6 +13,8 @@ use rustc_hash::FxHashSet;
 pub const MIN_SWAP_GAP: Duration = Duration::from_secs(1);
 /// A move delays the database's requests by a few round trips, so only some go at a time.
 const MOVES_PER_ROUND: usize = 12;
+/// A move on a slow route lasts this many rounds. If more are under way they stand in a queue, and others would only join it.
+const ROUNDS_UNDER_WAY: usize = 4;
 /// A database whose requests are closer than this would miss pages from the moment that it moved.
 const BUSY_GAP: Duration = Duration::from_millis(200);
 /// One whose requests are closer than this is not worth putting to sleep in order to move it.
@@ -100,6 +102,8 @@ pub struct Limits {
     pub surplus_memory_bytes: u64,
     /// How many databases may be sent to a node that has just joined, in this round.
     pub moves_per_home: usize,
+    /// How many the budget lets it send to homes that were chosen by load. A few go whatever it is.
+    pub moves_by_load: usize,
     /// Handovers are too few to relieve such a node. What is away from home then sleeps, and wakes there.
     pub is_short_of_memory: bool,
 }
@@ -147,7 +151,8 @@ pub fn plan(databases: &[Standing], limits: &Limits, round: u64) -> Vec<(usize, 
         }
     }
     let relief = relief(&awake, limits.surplus_memory_bytes.saturating_sub(promised_bytes), limits);
-    let moves = moves(&awake, limits);
+    let is_moving = |it: &&Standing| it.is_in_maintenance && it.home_elsewhere.is_some();
+    let moves = moves(&awake, databases.iter().filter(is_moving).count(), limits);
     let staying =
         awake.into_iter().filter(|(index, _)| moves.iter().all(|(moved, _)| moved != index));
     let staying = staying
@@ -182,15 +187,21 @@ pub fn move_backoff(failures: u32) -> Duration {
 }
 
 /// The busiest first. They gain the most, and the idlest may fall asleep before their turn.
-fn moves(awake: &[(usize, &Standing)], limits: &Limits) -> Vec<(usize, Job)> {
+fn moves(awake: &[(usize, &Standing)], under_way: usize, limits: &Limits) -> Vec<(usize, Job)> {
     let away =
         awake.iter().filter_map(|(index, it)| Some((it.request_gap, *index, it.home_elsewhere?)));
     let mut away: Vec<_> = away.collect();
     away.sort_by_key(|&(request_gap, ..)| request_gap);
     let mut moves = Vec::new();
+    let room = (limits.moves_by_load * ROUNDS_UNDER_WAY).saturating_sub(under_way);
+    let most_by_load = MOVES_PER_ROUND.max(room.min(limits.moves_by_load));
     for (_, index, home) in away {
-        let to_home = moves.iter().filter(|(_, job)| *job == Job::MoveTo(home.term)).count();
-        if moves.len() < MOVES_PER_ROUND && (home.is_assigned || to_home < limits.moves_per_home) {
+        let to_home = || moves.iter().filter(|(_, job)| *job == Job::MoveTo(home.term)).count();
+        let may_go = match home.is_assigned {
+            true => moves.len() < most_by_load,
+            false => moves.len() < MOVES_PER_ROUND && to_home() < limits.moves_per_home,
+        };
+        if may_go {
             moves.push((index, Job::MoveTo(home.term)));
         }
     }
@@ -259,6 +270,7 @@ mod tests {
         owed_target_bytes: 150,
         surplus_memory_bytes: 0,
         moves_per_home: 2,
+        moves_by_load: 0,
         is_short_of_memory: false,
     };
 
@@ -316,6 +328,25 @@ mod tests {
         assert_eq!(jobs(LARGE), []);
         assert_eq!(jobs(2 * LARGE), [(2, Job::Sleep)]);
         assert_eq!(jobs(9 * LARGE), [(2, Job::Sleep), (1, Job::Checkpoint), (0, Job::Checkpoint)]);
+    }
+
+    #[test]
+    fn moves_by_load_go_busiest_first_as_fast_as_the_budget_allows_unless_they_queue() {
+        let leaving = |ms: u64| Standing {
+            home_elsewhere: Some(Home { term: TermId(1), is_assigned: true }),
+            request_gap: Duration::from_millis(1000 - ms),
+            ..with_bytes(0)
+        };
+        let mut databases = Vec::from_iter((0..300).map(leaving));
+        let moved = |databases: &[Standing]| {
+            let jobs = plan(databases, &Limits { moves_by_load: 50, ..LIMITS }, 0);
+            Vec::from_iter(jobs.into_iter().map(|(index, _)| index))
+        };
+        assert_eq!(moved(&databases), Vec::from_iter((250..300).rev()));
+        databases[130..].iter_mut().for_each(|it| it.is_in_maintenance = true);
+        assert_eq!(moved(&databases), Vec::from_iter((100..130).rev()));
+        databases[100..].iter_mut().for_each(|it| it.is_in_maintenance = true);
+        assert_eq!(moved(&databases).len(), MOVES_PER_ROUND);
     }
 
     #[test]

@@ -183,6 +183,9 @@ pub(crate) struct Pong {
     /// `aa27ec44` leaves it out.
     #[serde(deserialize_with = "roost_format::appended")]
     pub stance: Stance,
+    /// How long its commits have lately waited for its log.
+    #[serde(deserialize_with = "roost_format::appended")]
+    pub gate_wait: Option<Duration>,
 }
 
 /// A client's request, on its way to the database's owner.

@@ -21,7 +21,7 @@ use crate::timeline::Then;
 use crate::world::{Instant, Runtime};
 
 const ROUND: Duration = Duration::from_millis(500);
-/// How much of its budget a node that is filling up spends on it.
+/// How much of its budget a node spends on moves, when it fills up or passes load on.
 const MOVES_OF_SHARE: f64 = 0.35;
 
 pub(crate) async fn maintain(term: Arc<Term>) {
@@ -124,6 +124,7 @@ fn plan(
         owed_target_bytes: config.owed_target_bytes(databases.len()),
         surplus_memory_bytes: term.service.memory.surplus_bytes() as u64,
         moves_per_home: moves_per_home(term, view.peers.len()),
+        moves_by_load: moves_per_round(term).unwrap_or(0.0) as usize,
         is_short_of_memory: term.service.memory.is_short(),
     };
     term.service.memory.handle_round();
@@ -140,12 +141,15 @@ fn plan(
 /// Every other node is sending databases to a new home too, and it must claim them all within its
 /// own budget. In a large fleet that is less than one a round, so the fraction is drawn.
 fn moves_per_home(term: &Term, nodes: usize) -> usize {
-    // A move would put a database that is being served into a line of claims, twice.
-    let Store { writes, reads, .. } = &*term.service.store;
-    if writes.is_throttled() || writes.clients_waiting() + reads.clients_waiting() > 0 {
-        return 0;
-    }
-    let by_all = writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64();
+    let Some(by_all) = moves_per_round(term) else { return 0 };
     let fraction = (term.tasks.random() % 1024) as f64 / 1024.0;
     (by_all / (nodes.max(2) - 1) as f64 + fraction) as usize
+}
+
+/// What one node's budget allows. `None` if a move would put a database that is being served into a line of claims, twice.
+fn moves_per_round(term: &Term) -> Option<f64> {
+    let Store { writes, reads, .. } = &*term.service.store;
+    let has_room =
+        !writes.is_throttled() && writes.clients_waiting() + reads.clients_waiting() == 0;
+    has_room.then(|| writes.share() * MOVES_OF_SHARE * ROUND.as_secs_f64())
 }

@@ -46,7 +46,11 @@ pub(super) async fn run(
         Answer::SentBack => return Ok(Outcome::SentBack),
         Answer::Glance(outcome) => (false, outcome),
         Answer::Gated(gated) => {
-            let (committed, outcome) = (gated.committed, gated.pass(term).await);
+            let (committed, reached) = (gated.committed, term.tasks.now());
+            let outcome = gated.pass(term).await;
+            if committed {
+                term.note_commit(term.tasks.now() - reached);
+            }
             sample.end("gate");
             sample.log(call.name.as_str(), committed, feedback.used);
             (committed, outcome)

@@ -41,6 +41,7 @@ impl Term {
             databases: Table::default(),
             glanced: Default::default(),
             balancer: Mutex::default(),
+            passed: Mutex::default(),
             is_leaving: false.into(),
             alarms: Mutex::default(),
         });

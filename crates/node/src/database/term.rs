@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use roost_engine::Engine;
 use roost_format::{DatabaseName, DatabaseRecord, Epoch, TermId};
 use roost_memory::Ledger;
-use roost_protocol::rebalance::Balancer;
+use roost_protocol::rebalance::{Balancer, Passed};
 
 use super::earlier_homes::{EarlierHomes, Found, Holder, LastEpoch, Verdict};
 use super::glanced::Glanced;
@@ -62,6 +62,7 @@ pub(crate) struct Term {
     pub(super) glanced: Glanced,
     pub writer: Arc<Writer>,
     pub(super) balancer: Mutex<Balancer>,
+    pub(super) passed: Mutex<Passed>,
     /// Its successors are reading its databases' records, so it should leave those as they are.
     pub(super) is_leaving: AtomicBool,
     /// When it last got ready to inherit from a peer that was only suspected.

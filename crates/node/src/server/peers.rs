@@ -101,6 +101,7 @@ impl Node {
                 Reply::of(&Pong {
                     placement_revision,
                     offer: (term.as_ref()).and_then(|term| term.offer(placement_revision)),
+                    gate_wait: term.as_ref().and_then(|term| term.gate_wait()),
                     term: term.as_ref().map(|term| term.id),
                     landed_to: term.as_ref().map_or(Slot(0), |term| term.wal.log.landed_to()),
                     waits_for_room: server.failover.health.is_trouble_shared(server.tasks.now())

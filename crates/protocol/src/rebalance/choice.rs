@@ -83,9 +83,12 @@ impl Stock {
 
     /// Zero for a database that is light.
     pub fn cores_of(&self, unit: &Unit) -> f64 {
+        self.units().find(|(other, _)| *other == unit).map_or(0.0, |(_, cores)| cores)
+    }
+
+    fn units(&self) -> impl Iterator<Item = (&Unit, f64)> {
         let heavy = self.heavy.iter().map(|heavy| (&heavy.unit, heavy.cores));
-        let mut units = heavy.chain(self.shards.iter().map(|(shard, cores)| (shard, *cores)));
-        units.find(|(other, _)| *other == unit).map_or(0.0, |(_, cores)| cores)
+        heavy.chain(self.shards.iter().map(|(shard, cores)| (shard, *cores)))
     }
 
     fn without_heavy(&self) -> Load {
@@ -122,6 +125,11 @@ impl Room {
 
     pub fn fill(&mut self, node: usize, cores: f64) {
         self.0.entry(node).and_modify(|load| *load = load.plus(cores));
+    }
+
+    /// `None` if it would be fuller than a move may leave it.
+    fn utilization_with(&self, node: usize, cores: f64) -> Option<f64> {
+        Some(self.0.get(&node)?.plus(cores).utilization()).filter(|&it| it <= FULL)
     }
 
     fn mean_utilization(&self) -> f64 {
@@ -168,4 +176,44 @@ pub(super) fn relieve(
         }
     }
     moves
+}
+
+/// For a node that [lags](super::lag), and is to keep a `part` of its load. Its peers need be no less busy than it is.
+///
+/// The heaviest unit may be what fills the link, and would then fill any other. So it goes only if it is still where it hashes to.
+pub(super) fn lighten(
+    pools: &mut [(Stock, Room); 3],
+    part: f64,
+    may_move: impl Fn(&Unit) -> bool,
+    is_assigned: impl Fn(&Unit) -> bool,
+) -> Vec<(Unit, usize)> {
+    let [(stock, _), ..] = &*pools;
+    let mut units = Vec::from_iter(stock.units().map(|(unit, cores)| (unit.clone(), cores)));
+    units.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+    let mut surplus = units.iter().map(|(_, cores)| cores).sum::<f64>() * (1.0 - part);
+    let mut moves = Vec::new();
+    for (rank, (unit, cores)) in units.into_iter().enumerate() {
+        if surplus > 0.0
+            && may_move(&unit)
+            && (rank > 0 || !is_assigned(&unit))
+            && let Some(node) = place_in_all(pools, &unit)
+        {
+            surplus -= cores;
+            moves.push((unit, node));
+        }
+    }
+    moves
+}
+
+/// Gives a unit to the peer whose request threads are then the least busy, of those that have room for it in every pool.
+fn place_in_all(pools: &mut [(Stock, Room); 3], unit: &Unit) -> Option<usize> {
+    let after = |&node: &usize| {
+        let [requests, rest @ ..] =
+            pools.each_ref().map(|(stock, room)| room.utilization_with(node, stock.cores_of(unit)));
+        Some((node, requests.filter(|_| !rest.contains(&None))?))
+    };
+    let [(_, Room(peers)), ..] = &*pools;
+    let (node, _) = peers.keys().filter_map(after).min_by(|(_, a), (_, b)| a.total_cmp(b))?;
+    pools.iter_mut().for_each(|(stock, room)| room.fill(node, stock.cores_of(unit)));
+    Some(node)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Passed;
 use crate::Instant;
 use crate::scheduler::Account;
 
@@ -58,6 +59,9 @@ pub struct Reading {
     /// The bytes that each open database holds, and those that more of them could.
     pub open_databases: Vec<(Account, usize)>,
     pub free_bytes: usize,
+    pub passed: Passed,
+    /// A move sends a database over both nodes' links, so such a node takes none, and gives only if it lags.
+    pub is_link_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,8 +1,8 @@
 //! Placement by load: when a node passes databases on, which ones, and to whom.
 //!
 //! Each node decides for its own databases, since only it knows what they cost. Once its threads
-//! have been busy, or its memory full, for a few seconds it asks its peers how busy theirs are, and [chooses](choice) some
-//! assignments. It publishes them by a compare-and-swap on the fleet's one [`PlacementRecord`].
+//! have been busy, its memory full or its log [slow](lag) for a few seconds, it asks its peers how they are, and [chooses](choice)
+//! some assignments. It publishes them by a compare-and-swap on the fleet's one [`PlacementRecord`].
 //!
 //! **No herding.** The swap puts all decisions in one order, and each rests on answers from peers that
 //! knew of every earlier one. A node that has just been given work makes no offer until that shows in
@@ -13,6 +13,7 @@
 //! the load does. It is given up only after a long time in which it made no difference.
 
 mod choice;
+mod lag;
 mod load;
 mod review;
 #[cfg(test)]
@@ -24,6 +25,8 @@ use std::time::Duration;
 use roost_format::{Assignment, PlacementRecord, Unit};
 
 use self::choice::{Room, Stock};
+pub use self::lag::Passed;
+use self::lag::Usual;
 use self::load::Window;
 pub use self::load::{Load, Loads, Pool, Reading, Used};
 use self::review::{Review, is_ours, review};
@@ -52,6 +55,8 @@ pub struct Offer {
     /// Of the latest record that it knows.
     pub revision: u64,
     pub loads: Loads,
+    /// See [`Balancer::wait`].
+    pub wait: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -65,6 +70,10 @@ pub struct Balancer {
     revision: u64,
     /// Until then the readings show a load that is about to change, or that will not last.
     unsettled_until: Instant,
+    /// Until then the link counts as full.
+    full_until: Instant,
+    /// It lagged at the latest survey, and its log has been slow ever since.
+    has_lagged: bool,
     /// At the latest reading.
     was_settled: bool,
     last_survey: Instant,
@@ -85,6 +94,9 @@ impl Balancer {
     /// Call it every [`READ_EVERY`]. Says whether to survey the peers and then [`decide`](Self::decide).
     pub fn handle_reading(&mut self, reading: Reading, outlook: Outlook<'_>) -> bool {
         let now = reading.at;
+        if reading.is_link_full {
+            self.full_until = now + SETTLING;
+        }
         self.readings.push_back(reading);
         if self.readings.len() > STANDING_READINGS + 1 {
             self.readings.pop_front();
@@ -100,6 +112,9 @@ impl Balancer {
             && is_settled
             && (Pool::ALL.into_iter().any(|pool| self.is_busy(pool)) && since_survey >= SETTLING
                 || since_survey >= STAY && has_some_to_review());
+        let is_slow = self.standing_wait(now).is_some();
+        self.has_lagged &= is_slow;
+        let is_due = is_due || is_slow && since_survey >= SETTLING;
         if is_due {
             self.last_survey = now;
         }
@@ -116,39 +131,55 @@ impl Balancer {
         self.loads
     }
 
+    /// How long its commits have waited for its log over those, on average.
+    pub fn wait(&self) -> Option<Duration> {
+        self.readings.back()?.passed.mean_since(self.readings.front()?.passed, 1)
+    }
+
     /// What to tell a peer that looks for room, if the latest record has `revision`.
     pub fn offer(&self, now: Instant, revision: u64) -> Option<Loads> {
         self.loads().filter(|_| self.is_settled(now) && revision == self.revision)
     }
 
-    /// The record's next version, if it should change.
+    /// The record's next version, if it should change. `waits` are those of all peers that answered.
     pub fn decide(
         &mut self,
         now: Instant,
         outlook: Outlook<'_>,
         offers: &[Offer],
+        waits: &[Duration],
     ) -> Option<PlacementRecord> {
         // The record may have changed during the survey.
         self.watch_assignments(now, outlook);
-        let current = || offers.iter().filter(|offer| offer.revision == outlook.record.revision);
+        let usual = Usual::of(waits);
+        let is_of_use = |offer: &&Offer| {
+            offer.revision == outlook.record.revision && usual.part_to_keep(offer.wait).is_none()
+        };
+        let current = || offers.iter().filter(is_of_use);
+        // Twice in a row, since a bucket can be slow for one caller for a few seconds.
+        let part_to_keep = usual.part_to_keep(self.standing_wait(now));
+        let has_lagged = std::mem::replace(&mut self.has_lagged, part_to_keep.is_some());
+        let part_to_keep = part_to_keep.filter(|_| has_lagged);
         let awaited =
             self.assignments.iter().filter(|(_, it)| !it.has_node && now - it.changed < STAY);
         let guests: Vec<_> = awaited.map(|(unit, _)| unit).collect();
-        let windows = self.windows().filter(|_| self.is_settled(now))?;
+        let windows = self.windows().filter(|_| self.is_settled(now) || part_to_keep.is_some())?;
         let mut pools =
             windows.map(|it| (Stock::take(&it, outlook, &guests), Room::new(current(), it.pool)));
 
         let may_move =
             |unit: &Unit| self.assignments.get(unit).is_none_or(|it| now - it.changed >= STAY);
-        let mut moves = Vec::new();
+        let is_assigned = |unit: &Unit| self.assignments.contains_key(unit);
+        let mut moves = part_to_keep
+            .map_or(Vec::new(), |part| choice::lighten(&mut pools, part, may_move, is_assigned));
         // One pool at a time, since a move changes the load of all.
         for (pool, (stock, room)) in Pool::ALL.into_iter().zip(&mut pools) {
-            if moves.is_empty() && self.is_busy(pool) {
+            if moves.is_empty() && self.is_settled(now) && self.is_busy(pool) {
                 moves = choice::relieve(stock, room, may_move);
             }
         }
         let mut assignments = outlook.record.assignments.clone();
-        if moves.is_empty() {
+        if moves.is_empty() && self.is_settled(now) {
             moves = self.give_up_the_needless(now, outlook, &mut pools, &mut assignments);
         }
 
@@ -220,12 +251,22 @@ impl Balancer {
     }
 
     fn is_settled(&self, now: Instant) -> bool {
-        now >= self.unsettled_until && self.windows().is_some()
+        now >= self.unsettled_until.max(self.full_until) && self.windows().is_some()
+    }
+
+    /// `None` unless the log has been slow throughout the readings, with no upheaval to explain it.
+    fn standing_wait(&self, now: Instant) -> Option<Duration> {
+        self.windows().filter(|_| now >= self.unsettled_until)?;
+        lag::standing_wait(self.intervals())
+    }
+
+    fn intervals(&self) -> impl Iterator<Item = (&Reading, &Reading)> {
+        self.readings.iter().zip(self.readings.iter().skip(1))
     }
 
     /// In every interval, so that one burst or one pause of the process does not count.
     fn is_busy(&self, pool: Pool) -> bool {
-        let mut intervals = self.readings.iter().zip(self.readings.iter().skip(1));
-        intervals.all(|(first, last)| Window { first, last, pool }.load().utilization() >= BUSY)
+        self.intervals()
+            .all(|(first, last)| Window { first, last, pool }.load().utilization() >= BUSY)
     }
 }

@@ -15,6 +15,8 @@ struct Fleet {
     demands: BTreeMap<Account, f64>,
     /// Where all of that runs.
     pool: Pool,
+    /// A commit's wait at the gate, in seconds, by its node and that node's load.
+    gate: fn(usize, f64) -> f64,
     record: PlacementRecord,
     now: Instant,
 }
@@ -27,6 +29,7 @@ impl Fleet {
             balancers: BTreeMap::new(),
             demands: BTreeMap::new(),
             pool: Pool::Requests,
+            gate: |_, _| 0.15,
             record: PlacementRecord::default(),
             now: Instant::default(),
         };
@@ -99,6 +102,10 @@ impl Fleet {
                 reading.free_bytes = reading.free_bytes.saturating_sub(bytes);
                 continue;
             }
+            let wait = Duration::from_secs_f64((self.gate)(node, loads[node]));
+            reading.passed.commits += 1;
+            reading.passed.waited += wait;
+            reading.is_link_full = wait > READ_EVERY;
             reading.busy += if self.pool == Pool::Requests { time } else { Duration::ZERO };
             reading.accounts.entry(account.clone()).or_default().time[self.pool as usize] += time;
         }
@@ -107,13 +114,15 @@ impl Fleet {
     fn take_turn(&mut self, outlook: Outlook<'_>) -> Option<PlacementRecord> {
         let (now, revision) = (self.now, outlook.record.revision);
         let offer = |node: usize| {
-            let loads = self.balancers.get(&self.nodes[node])?.0.offer(now, revision)?;
-            (node != outlook.us).then_some(Offer { node, revision, loads })
+            let (peer, _) = self.balancers.get(&self.nodes[node]).filter(|_| node != outlook.us)?;
+            Some(Offer { node, revision, loads: peer.offer(now, revision)?, wait: peer.wait() })
         };
         let offers: Vec<_> = (0..self.nodes.len()).filter_map(offer).collect();
+        let peers = self.balancers.iter().filter(|(name, _)| **name != self.nodes[outlook.us]);
+        let waits = Vec::from_iter(peers.filter_map(|(_, (peer, _))| peer.wait()));
         let (balancer, reading) = self.balancers.get_mut(&self.nodes[outlook.us])?;
         let is_due = balancer.handle_reading(reading.clone(), outlook);
-        is_due.then(|| balancer.decide(now, outlook, &offers))?
+        is_due.then(|| balancer.decide(now, outlook, &offers, &waits))?
     }
 }
 
@@ -298,4 +307,60 @@ fn time_outside_sql_is_blamed_on_requests_and_forwarding_stays_with_the_node() {
     let window = Window { first: &Reading::default(), last: &last, pool: Pool::Requests };
     let ms = window.cores_by_account().map(|(_, cores)| (cores * 1e3).round() as u64);
     assert_eq!(ms.collect::<Vec<_>>(), [301, 500]);
+}
+
+#[test]
+fn a_node_with_a_slow_route_passes_on_nearly_all_and_is_given_nothing() {
+    let mut fleet =
+        Fleet { gate: |node, _| if node == 0 { 1.2 } else { 0.15 }, ..Fleet::new(8, 0.2) };
+    let hot = fleet.add("hot", 0, 1, 0.1);
+    fleet.run(10);
+    let left = fleet.loads(&fleet.placement())[0];
+    assert!(left <= 0.3 / 4.0 && fleet.homes(&hot) != ["n0"], "{left}");
+    fleet.add("crowd", 1, 200, 0.7 / 200.0);
+    fleet.run(100);
+    assert!(fleet.loads(&fleet.placement())[0] <= left && fleet.busiest() < 0.6);
+}
+
+#[test]
+fn a_node_whose_link_is_too_narrow_keeps_some_and_then_nothing_moves() {
+    let gate = |node, load| if node == 0 && load > 0.15 { 0.5 } else { 0.15 };
+    let mut fleet = Fleet { gate, ..Fleet::new(8, 0.3) };
+    fleet.run(100);
+    assert!((0.01..0.15).contains(&fleet.loads(&fleet.placement())[0]));
+    assert_eq!(fleet.record.revision, 1);
+}
+
+#[test]
+fn nothing_moves_for_a_wait_that_is_shared_or_brief_or_short_or_to_peers_that_are_full() {
+    let slow: fn(usize, f64) -> f64 = |node, _| if node == 0 { 2.0 } else { 0.15 };
+    let shared: fn(usize, f64) -> f64 = |node, _| if node < 5 { 2.0 } else { 0.15 };
+    let short: fn(usize, f64) -> f64 = |node, _| if node == 0 { 0.1 } else { 0.01 };
+    for (gate, base, seconds) in
+        [(shared, 0.2, 60), (slow, 0.2, 6), (short, 0.2, 60), (slow, FULL, 60)]
+    {
+        let mut fleet = Fleet::new(8, base);
+        for _ in 0..5 {
+            fleet.gate = |_, _| 0.15;
+            fleet.run(5);
+            fleet.gate = gate;
+            fleet.run(seconds);
+        }
+        assert_eq!(fleet.record.revision, 0);
+    }
+}
+
+#[test]
+fn a_database_that_fills_any_link_moves_once_and_is_then_left_to_itself() {
+    let mut fleet =
+        Fleet { gate: |_, load| if load >= 0.3 { 2.0 } else { 0.15 }, ..Fleet::new(8, 0.05) };
+    let flood = fleet.add("flood", 0, 1, 0.3);
+    fleet.run(15);
+    let home = fleet.homes(&flood);
+    assert_ne!(home, ["n0"]);
+    for _ in 0..40 {
+        fleet.run(10);
+        assert_eq!(fleet.homes(&flood), home);
+    }
+    assert!(fleet.busiest() < 0.32, "{}", fleet.busiest());
 }

@@ -32,7 +32,7 @@ fn narrow(stage: &Stage, least_bytes_per_s: f64, spread: f64, buffer: Duration) 
 
 /// Begins commits at a fixed rate for each node, whatever becomes of them. Returns their waits, shortest
 /// first. One that is unanswered at the end has waited until then.
-async fn offer(stage: &Stage, per_s: f64, blob_bytes: usize, time: Duration) -> Vec<Duration> {
+pub async fn offer(stage: &Stage, per_s: f64, blob_bytes: usize, time: Duration) -> Vec<Duration> {
     let (sim, nodes, end) = (&stage.sim, stage.running().len(), stage.sim.now() + time);
     let commits = Arc::new(Mutex::new(Vec::new()));
     while sim.now() < end {

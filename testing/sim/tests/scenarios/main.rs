@@ -34,6 +34,7 @@ mod idleness;
 mod indexes;
 mod inspecting;
 mod key_tables;
+mod lag;
 mod large;
 mod leases;
 mod listings;

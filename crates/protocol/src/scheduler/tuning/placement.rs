@@ -13,6 +13,13 @@ pub const ABOVE_PEERS: f64 = 0.25;
 pub const MARGIN: f64 = 0.1;
 /// No move fills a node beyond this.
 pub const FULL: f64 = 0.8;
+/// A node lags if its commits wait this many times as long for its log as its peers' do. Links near their limit
+/// reach two now and then, and a fleet that emptied each such node would fill the links of the rest.
+pub const LAGGING: u32 = 3;
+/// A move pauses a database for about this long, so a shorter wait is not worth one.
+pub const SLOW_GATE: Duration = Duration::from_millis(300);
+/// With fewer commits in a second, their wait says more of their sizes than of the node.
+pub const COMMITS_FOR_A_WAIT: u64 = 10;
 /// The time for a move to end and for the readings to show it. A busy node asks its peers for room this often.
 pub const SETTLING: Duration = Duration::from_secs(4);
 /// A unit stays this long after it has moved, or after its node has gone, which outlasts a restart.
